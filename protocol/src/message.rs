@@ -215,6 +215,9 @@ pub enum ToShard {
         #[serde(deserialize_with = "at_most::<_, _, GUESSES_MAX>")]
         dirs: Vec<Id>,
     },
+    /// Ahead of a link's requests, from a mount, which [marks](Op::Mark) all that it buffers. Each right to
+    /// buffer then begins with a blank mark. From wire 19 on.
+    Origin(crate::Origin),
 }
 
 /// How far a shard's log has come, in one of the courses that it could take.

@@ -40,6 +40,8 @@ pub struct Piece {
     /// The descriptor's flags now, which `fcntl` may have changed.
     pub flags: i32,
     pub drop_setid: bool,
+    /// The owner of the locks that the caller's process takes by `fcntl`.
+    pub lock_owner: u64,
 }
 
 impl Piece {
@@ -341,7 +343,8 @@ impl Operation {
                     handle,
                     offset,
                     drop_setid: how & WRITE_KILL_SUIDGID != 0,
-                    flags: f.skip(8)?.u32()? as i32,
+                    lock_owner: f.u64()?,
+                    flags: f.u32()? as i32,
                     data: f.skip(4)?.bytes(size)?,
                 };
                 if how & WRITE_CACHE == 0 { Write(piece) } else { WriteBack(piece) }

@@ -89,6 +89,11 @@ impl File {
         self.write_parts(Write::MaybeAppend, offset, data).await
     }
 
+    /// For a write that follows a seek to the end. It mends nothing, and counts as an append for a sync.
+    pub async fn write_at_the_end(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.write_parts(Write::AtTheEnd, offset, data).await
+    }
+
     async fn write_parts(
         &self,
         write: fn(u64, Bytes) -> Write,
@@ -191,7 +196,7 @@ impl File {
         self.client.driver().with(|core| core.report_own_loss(self.handle)).and(durable)
     }
 
-    /// Whether it has been written through, and only by [`File::append`].
+    /// Whether it has been written through, and only by [`File::append`] or [`File::write_at_the_end`].
     pub fn has_only_appended(&self) -> bool {
         self.client.driver().with(|core| core.has_only_appended(self.handle))
     }

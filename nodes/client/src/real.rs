@@ -152,8 +152,10 @@ impl Host for RealHost {
             has_linked();
             let (wire, sender) = (sender.wire(), Arc::new(sender));
             let send = Box::new(move |mut message| {
-                if let ToShard::Request(request) = &mut message {
-                    request.op.fit_to_wire(wire);
+                match &mut message {
+                    ToShard::Request(request) => request.op.fit_to_wire(wire),
+                    ToShard::Origin(_) if wire < 19 => return true,
+                    _ => {}
                 }
                 cork::send(&sender, &message);
                 true

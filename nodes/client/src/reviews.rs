@@ -137,12 +137,6 @@ impl Client {
 }
 
 impl File {
-    /// For a file that has just been opened for writing, so that its writes can mend what it lacks.
-    pub async fn learn_of_losses(&self) {
-        // If this fails, they only mend less.
-        _ = self.client.review_if_suspect(self.id).await;
-    }
-
     /// Fails if this machine has lost a write to the file, so that nobody there copies it. Call it once the
     /// inode or the bytes have been fetched.
     pub async fn check_readable(&self) -> Result<()> {
@@ -153,8 +147,13 @@ impl File {
         self.client.driver().with(|core| core.check_complete(self.id))
     }
 
-    /// Whether this mount has written some of the file's lost bytes again, or cut them off, or has itself lost stores.
-    pub fn may_be_mapped(&self) -> bool {
-        self.client.driver().with(|core| core.may_be_mapped(self.id))
+    /// Whether it is incomplete only for stores into mappings from before an expiry.
+    pub fn lacks_only_old_stores(&self) -> bool {
+        self.client.driver().with(|core| core.lacks_only_old_stores(self.id))
+    }
+
+    /// Whether this mount has cut the incomplete file to three bytes or fewer, as SQLite does to empty one.
+    pub fn is_stub(&self) -> bool {
+        self.client.driver().with(|core| core.is_stub(self.id))
     }
 }

@@ -224,7 +224,7 @@ def syncfs_of_an_idle_mount_waits_for_the_servers(c):
         return "with nothing to store, and nothing lost before it, syncfs does not succeed"
 
 
-@case(*SHORT_LEASE, bug="L644", fails="sometimes")
+@case(*SHORT_LEASE, bug="L644")
 def writable_mapping_copies_a_file_whose_stores_its_mount_has_lost(c):
     """Linux may write the pages back before the mount is frozen."""
     put(c.a + "/cache", bytes(len(NEW)))
@@ -233,5 +233,16 @@ def writable_mapping_copies_a_file_whose_stores_its_mount_has_lost(c):
     c.expire()
     error_of(mapping.flush)
     if get(c.b + "/cache") != NEW and (wrong := copiers(c.a + "/cache", c.a + "/copy")):
-        assert wrong == ["copy_by_mapping"], wrong
-        return "a mapping through a descriptor that can write has loaded a file that lacks its stores"
+        return f"a file lacks the stores into its mapping, and these copy it: {wrong}"
+
+
+@case(*SHORT_LEASE, bug="L644")
+def writable_descriptor_copies_a_file_that_is_partly_mended(c):
+    lose_a_scene(c), restart(c)
+    os.write(fd := os.open(c.a + "/shot/new", os.O_RDWR), NEW[:50_000])
+    for how in ("rewritten", "cut"):
+        if error_of(os.sendfile, os.open(c.a + "/copy", os.O_WRONLY | os.O_CREAT), fd, 0, len(NEW)) != "EIO":
+            return f"half of a lost file has been {how}, and sendfile copies it"
+        if wrong := copiers(c.a + "/shot/new", c.a + "/copy"):
+            return f"half of a lost file has been {how}, and these copy it: {wrong}"
+        os.ftruncate(fd, 70_000)

@@ -5,6 +5,8 @@ from helpers.commands import beside
 from helpers.locks import Worker, kill_and_mount_again
 
 SHORT_LEASE = ("--servers", "1", "--read-lease", "4s", "--write-lease", "12s")
+# Those of a dead mount last a write lease.
+AWAIT_LOCKS = "pragma busy_timeout=80000; "
 
 
 def lose_a_write(c, name, flags):
@@ -13,7 +15,7 @@ def lose_a_write(c, name, flags):
     assert b"lost" not in get(c.b + name), "no write was lost"
 
 
-@case(*SHORT_LEASE, "--mount-options", "kill_lock_holders", bug="H1303", fails="always")
+@case(*SHORT_LEASE, "--mount-options", "kill_lock_holders", bug="H1303")
 def retry_of_a_task_cannot_use_its_database(c):
     """Its transaction had begun a journal, and had neither synced that nor changed the database."""
     assert sql(db := c.a + "/db", "create table shots(name); insert into shots values(1)")[1]
@@ -21,9 +23,30 @@ def retry_of_a_task_cannot_use_its_database(c):
     task.stdin.write(b"begin; insert into shots values(2); select 'begun';\n"), task.stdout.readline()
     kill_and_mount_again(c), task.stdin.close()
     assert task.wait() == 75
-    retries = [sql(db, "insert into shots values(2)") for _ in range(3)]
-    if not retries[-1][1]:
-        return f"a mount died during a transaction, and every later SQLite on that machine says: {retries[-1][0]}"
+    if not (said := sql(db, AWAIT_LOCKS + "insert into shots values(2)"))[1]:
+        return f"a mount died during a transaction, and the next SQLite on that machine says: {said[0]}"
+
+
+@case(*SHORT_LEASE, "--mount-options", "kill_lock_holders", bug="H1303")
+def retry_cannot_roll_back_a_database_whose_pages_were_being_replaced(c):
+    """A small cache has made the transaction write pages before its end."""
+    rows = "with recursive n(i) as (select 1 union all select i + 1 from n where i < 16) insert into t select zeroblob(3000) from n"
+    tasks = {}
+    for mode in ("delete", "truncate", "persist", "wal"):
+        assert sql(db := f"{c.a}/{mode}", f"pragma journal_mode={mode}; create table t(x); {rows}")[1]
+        tasks[db] = subprocess.Popen([BATON, "run", c.a, "--", "sqlite3", "-cmd", f"pragma journal_mode={mode}", db], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        assert tasks[db].stdout.readline().strip() == mode.encode()
+    for task in tasks.values():
+        task.stdin.write(f"pragma cache_size=3; begin; update t set x = randomblob(3000); {rows}; select 'begun';\n".encode())
+    [task.stdout.readline() for task in tasks.values()]
+    kill_and_mount_again(c)
+    for db, task in tasks.items():
+        task.stdin.close()
+        assert task.wait() == 75
+    for db in tasks:
+        said = sql(db, AWAIT_LOCKS + "insert into t values(zeroblob(3000)); pragma integrity_check; select count(*), sum(x = zeroblob(3000)) from t")
+        if said != ("80000\nok\n17|17", True):
+            return f"a mount died during a transaction on {db}, and the next SQLite on that machine says: {said[0]}"
 
 
 @case(*SHORT_LEASE, bug="L1304", fails="always")
@@ -46,11 +69,13 @@ def log_is_continued_only_by_those_that_open_it_to_append(c):
     put(log := c.a + "/log", b"begun\n")
     lose_a_write(c, "/log", os.O_APPEND)
     assert not append(log, "O_APPEND")
-    ways = ["F_SETFL", "SEEK_END", "O_APPEND"]
+    ways = ["F_SETFL", "SEEK_END", "O_APPEND", "SEEK_END"]
     errors = [append(log, how) for how in ways]
-    assert get(c.b + "/log") == b"begun\n" + b"line\n" * 4
+    assert get(c.b + "/log") == b"begun\n" + b"line\n" * 5
     # A write at a chosen offset may be the start of an attempt to make the file anew, so its sync answers for the loss.
-    if errors != [None, "EIO", None]:
+    os.pwrite(fd := os.open(log, os.O_WRONLY), b"line\n", os.path.getsize(log))
+    assert error_of(os.fsync, fd) == error_of(get, log) == "EIO"
+    if any(errors):
         return f"tasks only add lines to the end of a damaged log, and by {', then '.join(ways)} their syncs give {errors}"
 
 
@@ -70,6 +95,14 @@ def seconds_of_a_new_task(c, script, retry="true"):
 def retry_of_one_frame_holds_up_the_new_tasks_of_its_shot(c):
     if (seconds := seconds_of_a_new_task(c, "echo pixels >shot/2", retry="echo pixels >shot/1")) > 10:
         return f"a new task took {seconds:.0f} s to write a new frame, beside the retry of one that a crash had interrupted"
+
+
+@case("--servers", "1", "--write-lease", "600s", bug="P1306")
+def retry_waits_a_write_lease_for_a_frame_that_was_only_created(c):
+    Worker(c).does(f"fd = os.open({c.a + '/frame'!r}, os.O_WRONLY | os.O_CREAT)")
+    kill_and_mount_again(c)
+    if status := run(BATON, "run", c.a, "--", "sh", "-ec", f"echo pixels >{c.a}/frame"):
+        return f"the retry ends with {status}"
 
 
 @case("--servers", "1", bug="P1306")

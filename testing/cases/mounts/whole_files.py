@@ -30,7 +30,7 @@ def file_that_was_allocated_and_synced_is_called_lost(c):
         return "a file was allocated and synced before its mount died, and cannot be read on that machine"
 
 
-@case(*SHORT_LEASE, bug="W1301", fails="always")
+@case(*SHORT_LEASE, bug="W1301")
 def file_that_is_written_with_o_sync_is_listed_among_the_losses(c):
     assert not open_through_a_crash(c, {"log": "os.write(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), b'line')"})
     if "No write is lost" not in (said := must(c, "losses", c.b)):

@@ -30,10 +30,11 @@ impl Core {
                 self.expire(Buffers::Lost);
             }
         }
-        let Session { turn, links, cache, requests, .. } = &mut self.session;
+        let Session { turn, links, cache, requests, config, .. } = &mut self.session;
         if matches!(heard, Heard::Greeting) {
             // A server of wire 17 may have witnesses, and would otherwise answer ahead of the store.
             turn.send(link, ToShard::WaitForStore);
+            config.origin.into_iter().for_each(|it| turn.send(link, ToShard::Origin(it)));
             requests.relinked(turn, links, link.shard);
         }
         if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {

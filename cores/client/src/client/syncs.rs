@@ -69,8 +69,13 @@ impl Core {
         self.session.losses.fails_sync_all(id)
     }
 
-    pub fn may_be_mapped(&self, id: Id) -> bool {
-        self.session.losses.may_be_mapped(id)
+    pub fn is_stub(&self, id: Id) -> bool {
+        self.session.losses.is_stub(id)
+    }
+
+    /// Whether the file is incomplete only for stores into mappings from before an expiry.
+    pub fn lacks_only_old_stores(&self, id: Id) -> bool {
+        self.session.losses.is_only_of_old_mappings(id)
     }
 
     /// It rises whenever a write of the current generation is lost, or that generation ends.
@@ -154,8 +159,11 @@ impl Core {
         let is_current = self.files.check_generation(&self.session, handle).is_ok();
         self.session.losses.without_expiry += u64::from(is_current);
         let is_marked = self.files.lose_stores(&mut self.session, id);
+        let was_so = self.check_complete(id).is_ok() || self.lacks_only_old_stores(id);
         self.session.lose(id, why, vec![bytes], is_marked);
-        self.session.losses.note_mapped(id);
+        if was_so && !is_current {
+            self.session.losses.note_old_mapping(id);
+        }
     }
 
     /// A program has stored into these bytes, and a [`Write::Back`](crate::Write::Back) through the

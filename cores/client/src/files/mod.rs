@@ -55,6 +55,8 @@ pub enum Write {
     Append(Bytes),
     /// As `At`, but mends no loss.
     MaybeAppend(u64, Bytes),
+    /// As `At`, by a caller that has sought the file's end. To a loss it is an append.
+    AtTheEnd(u64, Bytes),
     /// As `At`, but fails with `Raced` if this tenure is over. It mends no loss either.
     Within(u64, Bytes, Tenure),
     /// As `Within`, of a mapping's runs and the bytes between them. Those were read from the file in
@@ -87,6 +89,7 @@ impl Write {
         match self {
             Write::At(offset, data)
             | Write::MaybeAppend(offset, data)
+            | Write::AtTheEnd(offset, data)
             | Write::Within(offset, data, _)
             | Write::Merged(offset, data, _) => end_of(*offset, data),
             Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),

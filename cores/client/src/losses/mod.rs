@@ -25,6 +25,8 @@ const FILES_MAX: usize = 256 << 10;
 /// How many ranges all files together may lack, which takes about 50 MB. Beyond it a range
 /// grows rather than gain a neighbour, and shrinks only from its ends.
 const PIECES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
+/// SQLite empties its shared memory by cutting it to this size, and then maps it.
+const STUB_BYTES_MAX: u64 = 3;
 
 struct Loss {
     why: Error,
@@ -35,8 +37,10 @@ struct Loss {
     fails_sync_all: bool,
     /// No mark covered some of it, so that a record of it need not exist.
     is_unmarked: bool,
-    /// This client has begun to mend it, or has itself lost stores, which only a mapping will make again.
-    may_be_mapped: bool,
+    /// This client has since cut the file to a [stub](STUB_BYTES_MAX).
+    is_stub: bool,
+    /// All of it was stored into mappings from before an expiry, which may change nothing.
+    is_of_old_mappings: bool,
     /// It has since been changed ahead of its lost bytes, so it is no log.
     is_rewritten: bool,
 }
@@ -81,7 +85,7 @@ impl Losses {
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
         let others = self.pieces - loss.pieces();
         missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
-        (loss.grown, loss.may_be_mapped) = (self.clock, false);
+        (loss.grown, loss.is_stub, loss.is_of_old_mappings) = (self.clock, false, false);
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
     }
@@ -92,15 +96,25 @@ impl Losses {
         self.mark_maybe_lost(id);
     }
 
-    /// The loss that has just been recorded was of a file with lent pages.
-    pub fn note_mapped(&mut self, id: Id) {
-        self.files.entry(id).and_modify(|it| it.may_be_mapped = true);
+    /// Whether the file is incomplete only for what old mappings have stored.
+    pub fn is_only_of_old_mappings(&self, id: Id) -> bool {
+        self.overflow.is_none() && self.files.get(&id).is_some_and(|it| it.is_of_old_mappings)
+    }
+
+    /// That is so after the loss which has just been recorded.
+    pub fn note_old_mapping(&mut self, id: Id) {
+        self.files.entry(id).and_modify(|it| it.is_of_old_mappings = true);
+    }
+
+    /// This client has truncated the file.
+    pub fn cut(&mut self, id: Id, size: u64) {
+        self.files.entry(id).and_modify(|it| it.is_stub |= size <= STUB_BYTES_MAX);
+        self.repair(id, size..u64::MAX);
     }
 
     /// `made` has been written again, and can only be lost anew by another `record`.
     pub fn repair(&mut self, id: Id, made: Range<u64>) {
         if let Some(loss) = self.files.get_mut(&id) {
-            loss.may_be_mapped |= !made.is_empty() && loss.bytes.overlaps(&made);
             loss.is_rewritten |= loss.bytes.first().is_some_and(|it| made.start < it.start);
             self.remove(id, made);
         }
@@ -114,8 +128,8 @@ impl Losses {
         self.forget_if_complete(id);
     }
 
-    pub fn may_be_mapped(&self, id: Id) -> bool {
-        self.files.get(&id).is_some_and(|it| it.may_be_mapped)
+    pub fn is_stub(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|it| it.is_stub)
     }
 
     pub fn is_rewritten(&self, id: Id) -> bool {
@@ -221,7 +235,8 @@ impl Loss {
             grown: 0,
             fails_sync_all: false,
             is_unmarked: false,
-            may_be_mapped: false,
+            is_stub: false,
+            is_of_old_mappings: false,
             is_rewritten: false,
         }
     }

@@ -34,6 +34,8 @@ pub struct ClientSession {
     pub(super) name: String,
     pub(super) rights: Rights,
     pub(super) link: Link,
+    /// Set if it is a mount.
+    pub origin: Option<baton_protocol::Origin>,
     pub(super) heard: ServiceTime,
     /// The same by the clock, which runs on while the store refuses the log.
     pub(super) heard_at: Tick,
@@ -75,6 +77,7 @@ impl ClientSession {
             name: String::new(),
             rights: Rights::READ_ONLY,
             link: Link::Awaited(Vec::new()),
+            origin: None,
             heard: ServiceTime::default(),
             heard_at: Tick(0),
             lease_until: Tick(0),

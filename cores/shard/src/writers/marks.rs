@@ -12,7 +12,7 @@ use std::sync::Arc;
 use baton_protocol::message::Rights;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    ByteRanges, Error, Id, Machine, Mark, MarkReport, Origin, Outcome, SessionId,
+    ByteRanges, Error, Id, Level, Machine, Mark, MarkReport, Origin, Outcome, SessionId,
 };
 
 use super::losses::{self, RECORDS_MAX};
@@ -30,6 +30,24 @@ pub fn check_room(cx: &Context, mark: &Mark) -> Result<(), Error> {
     let most = RECORDS_MAX * if mark.has_pages { 3 } else { 2 };
     let has_room = mark.is_blank() || cx.state.own.losses.len() < most;
     if has_room { Ok(()) } else { Err(Error::TooManyHolds) }
+}
+
+/// Gives a blank mark to a mount's hold that the draft lets buffer. Its end is then no loss unless it is marked
+/// further, and the next mount in its place can have it evicted.
+pub fn begin_blank(cx: &Context, sessions: &Sessions, draft: &mut Draft) {
+    let blank = |edit: &Edit| {
+        let &Edit::Hold { id, session, hold: Some(ref new) } = edit else { return None };
+        let old = cx.state.own.holds.get(&(id, session)).filter(|it| it.token == new.token);
+        let begins = new.buffers() && !old.is_some_and(Hold::buffers);
+        let origin = sessions.of(session)?.origin.filter(|_| begins)?;
+        let bytes = ByteRanges::default();
+        let mark = Mark { origin, since: 0, version: new.token.0, bytes, has_pages: false };
+        Some(Edit::Mark { id, session, mark: Arc::new(mark) })
+    };
+    if cx.io.level() >= Level::L16 {
+        let edit = draft.change.edits.iter().find_map(blank);
+        draft.change.edits.extend(edit);
+    }
 }
 
 /// Adds a record to the draft if it takes the buffer from the session's hold on `id`, and leaves that marked.

@@ -1,5 +1,8 @@
 //! What may be done with a file that lacks a write which this machine has lost.
 
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
 use baton_fuse::Caller;
 
 use super::{Files, OpenFile};
@@ -13,10 +16,10 @@ impl Files {
             return Ok(());
         }
         // The stores that an expiry has cost come to light only when they are written back.
-        _ = self.collect_stores_of_twins(open.node).await;
-        if open.is_writable() {
-            open.file.learn_of_losses().await;
-        } else if let Err(why) = open.file.check_readable().await {
+        let collected = self.collect_stores_of_twins(open.node).await;
+        let checked = open.file.check_readable().await;
+        open.was_opened_whole.store(collected.is_ok() && checked.is_ok(), Relaxed);
+        if let (Err(why), false) = (checked, open.is_writable()) {
             if open.file.attr().await?.value.stored == 0 {
                 return Err(why.into());
             }
@@ -27,12 +30,25 @@ impl Files {
 }
 
 impl OpenFile {
-    /// A mapping must have a page before it can store into it. So a writer gets pages if it is likely to mend the file.
+    /// A fetch does not say whether it is for a store or for a copy. So a writer gets pages only of a file that is
+    /// being made anew, or that was whole until the task which it has replaced stored into an old mapping.
     pub(super) async fn check_fetchable(&self) -> Result<()> {
+        let is_successor = || {
+            self.was_opened_whole.load(Relaxed)
+                && self.file.check_generation().is_ok()
+                && self.file.lacks_only_old_stores()
+        };
         match self.file.check_readable().await {
-            Err(_) if self.is_writable() && self.file.may_be_mapped() => Ok(()),
+            Err(_) if self.is_writable() && (self.file.is_stub() || is_successor()) => Ok(()),
             checked => Ok(checked?),
         }
+    }
+
+    /// Whether these bytes continue the file from the end that this descriptor has sought. They then count as an append.
+    pub(super) fn continues_from_the_end(&self, bytes: Range<u64>) -> bool {
+        let mut end = self.sought_end.lock();
+        *end = end.filter(|it| *it == bytes.start).map(|_| bytes.end);
+        end.is_some()
     }
 
     /// A descriptor through which somebody has appended vouches only for its own writes, since nobody rewrites a log.

@@ -157,6 +157,9 @@ impl Files {
                 self.check_right_for_both(open, piece).await?;
                 open.file.write_without_mending(offset, data.clone()).await?;
             }
+            _ if open.continues_from_the_end(piece.bytes()) => {
+                open.file.write_at_the_end(offset, data.clone()).await?;
+            }
             _ => open.file.write(offset, data.clone()).await?,
         }
         Ok(piece.bytes())

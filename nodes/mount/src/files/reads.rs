@@ -28,7 +28,9 @@ impl Files {
         inode: &Inode,
     ) -> Result<()> {
         let open = self.get(handle)?;
-        if !open.is_writable() && !caller.is_the_mount() {
+        if open.is_writable() {
+            *open.sought_end.lock() = Some(inode.size);
+        } else if !caller.is_the_mount() {
             open.file.check_readable().await?;
         }
         self.caches.size(open.node, |size| size.rely_on(inode));

@@ -1,5 +1,6 @@
 //! The locks that this mount's programs have been granted and have not given up, whether they are held or lost.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,24 @@ struct Granted {
     slot: Slot,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Holding {
+    owner: u64,
+    /// It is a range that ends, as a database's is. Other programs lock whole files.
+    is_of_records: bool,
+    is_flock: bool,
+    ino: u64,
+}
+
+impl Holding {
+    /// `None` unless some of it is exclusive.
+    fn of(entry: &Entry, ino: u64) -> Option<Holding> {
+        let (owner, is_flock) = (entry.owner, entry.kind == LockKind::Flock);
+        let is_of_records = !is_flock && entry.bytes.last < i64::MAX as u64;
+        entry.bytes.is_exclusive.then_some(Holding { owner, is_of_records, is_flock, ino })
+    }
+}
+
 /// Open files bound their number.
 pub struct Holders {
     device: Device,
@@ -51,8 +70,8 @@ struct State {
     /// Both by inode number.
     held: FxHashMap<u64, Vec<Granted>>,
     lost: FxHashMap<u64, Vec<Granted>>,
-    /// How many of `held` have an exclusive range.
-    exclusive: usize,
+    /// Those of `held` that have an exclusive range.
+    exclusive: BTreeSet<Holding>,
     /// For looks at `/proc`, which must not be made under our lock.
     copy_of_lost: Option<Arc<Roll>>,
     register: Register,
@@ -60,9 +79,9 @@ struct State {
 
 impl Holders {
     pub fn new(place: Place) -> Holders {
-        let (device, (held, lost, copy_of_lost)) = (place.device, Default::default());
+        let (device, (held, lost, exclusive, copy_of_lost)) = (place.device, Default::default());
         let (generation, register) = (Generation(0), Register::new(place));
-        let state = State { generation, held, lost, exclusive: 0, copy_of_lost, register };
+        let state = State { generation, held, lost, exclusive, copy_of_lost, register };
         let (announcing, news) = Default::default();
         Holders { device, state: Mutex::new(state), announcing, news }
     }
@@ -90,7 +109,7 @@ impl Holders {
         let _turn = self.announcing.lock();
         let (has_any, has_exclusive) = {
             let state = self.state.lock();
-            (!state.held.is_empty(), state.exclusive > 0)
+            (!state.held.is_empty(), !state.exclusive.is_empty())
         };
         let (generation, until) = client.announce_locks(has_exclusive);
         let State { lost, register, .. } = &mut *self.state.lock();
@@ -130,7 +149,7 @@ impl Holders {
     /// The client has begun `generation`.
     pub fn expired(&self, generation: Generation) {
         let state = &mut *self.state.lock();
-        let has_exclusive = std::mem::take(&mut state.exclusive) > 0;
+        let has_exclusive = !std::mem::take(&mut state.exclusive).is_empty();
         (state.generation, state.copy_of_lost) = (generation, None);
         state.register.expired(generation, has_exclusive);
         for (ino, held) in state.held.drain() {
@@ -154,7 +173,7 @@ impl Holders {
         state.copy_of_lost.take_if(|_| is_lost);
         let files = if is_lost { &mut state.lost } else { &mut state.held };
         let before = files.get(&id.serial()).and_then(|all| all.iter().find(|it| it.is_of(lock)));
-        let was_exclusive = before.is_some_and(|it| it.entry.bytes.is_exclusive);
+        let old = before.and_then(|it| Holding::of(&it.entry, id.serial()));
         let mut ranges = before.map_or(Spans::default(), |it| it.ranges.clone());
         ranges.apply(lock);
         let entry = Entry {
@@ -171,8 +190,8 @@ impl Holders {
         };
         let slot = state.register.enter(before.map(|it| it.slot), &entry)?;
         if !is_lost {
-            state.exclusive += usize::from(entry.bytes.is_exclusive);
-            state.exclusive -= usize::from(was_exclusive);
+            old.map(|it| state.exclusive.remove(&it));
+            state.exclusive.extend(Holding::of(&entry, id.serial()));
         }
         let all = files.entry(id.serial()).or_default();
         all.retain(|it| !it.is_of(lock));
@@ -210,9 +229,10 @@ impl Holders {
                     return true;
                 }
                 copy_of_lost.take_if(|_| is_lost);
-                let was_exclusive = it.entry.bytes.is_exclusive && !is_lost;
-                *exclusive -= usize::from(was_exclusive && !left.is_some_and(|it| it.is_exclusive));
+                let holding = |it: &Entry| Holding::of(it, id.serial()).filter(|_| !is_lost);
+                holding(&it.entry).map(|it| exclusive.remove(&it));
                 it.entry.bytes = left.unwrap_or(it.entry.bytes);
+                exclusive.extend(left.and(holding(&it.entry)));
                 register.rewrite(it.slot, left.map(|_| &it.entry));
                 left.is_some()
             });
@@ -220,6 +240,12 @@ impl Holders {
                 files.remove(&id.serial());
             }
         }
+    }
+
+    /// Whether the owner has an exclusive lock on a part of some file, as a database has during a transaction.
+    pub fn locks_records(&self, owner: u64) -> bool {
+        let first = Holding { owner, is_of_records: true, is_flock: false, ino: 0 };
+        self.state.lock().exclusive.range(first..).next().is_some_and(|it| it.owner == owner)
     }
 
     pub(super) fn has_lost(&self) -> bool {

@@ -158,7 +158,12 @@ impl FileSystem {
                 Ok(Answer::Count(pages.data.len()))
             }
             Write(piece) => {
-                let count = Box::pin(files.write(&*files.get(piece.handle)?, &piece)).await?;
+                let open = files.get(piece.handle)?;
+                // A database recovers by reading its files, which a lost write would forbid on this machine.
+                let is_of_a_database =
+                    open.may_be_stored_into() && locks.holders.locks_records(piece.lock_owner);
+                let _unbuffered = is_of_a_database.then(|| open.file.unbuffered());
+                let count = Box::pin(files.write(&open, &piece)).await?;
                 let end = piece.offset + count as u64;
                 Ok(self.wrote(node, end, Some(count)).await)
             }

@@ -144,7 +144,7 @@ fn a_mount_that_is_told_to_stop_stores_what_its_mappings_hold() {
 }
 
 #[test]
-fn a_loss_in_many_pieces_ends_with_the_last_one_that_a_write_or_a_mapping_replaces() {
+fn a_loss_in_many_pieces_ends_with_the_last_one_that_is_written_again() {
     let farm = farm();
     let path = farm.here.join("f");
     put(&path, b'0');
@@ -154,21 +154,18 @@ fn a_loss_in_many_pieces_ends_with_the_last_one_that_a_write_or_a_mapping_replac
     drop(old);
 
     let new = read_write(&path);
-    places().skip(100).for_each(|at| new.write_all_at(b"B", at).unwrap());
-    let mapping = Mapping::of(&new);
-    places().take(100).skip(1).for_each(|at| mapping.store(at as usize, b'B'));
-    assert_eio(mapping.sync());
+    places().skip(1).for_each(|at| new.write_all_at(b"B", at).unwrap());
     assert_eio(new.sync_all());
-    mapping.store(0, b'B');
+    new.write_all_at(b"B", 0).unwrap();
+    new.sync_all().unwrap();
+    let mapping = Mapping::of(&new);
+    mapping.store(1, b'B');
     mapping.sync().unwrap();
 }
 
 #[test]
-fn sqlite_recovers_on_the_mount_that_lost_its_writes_once_they_are_acknowledged() {
-    sqlite_recovers_after_a_loss(|farm| {
-        losses((&farm.cluster, &farm.here), "", &["--acknowledge"]);
-        &farm.here
-    });
+fn sqlite_recovers_by_itself_on_the_mount_that_expired_during_its_transaction() {
+    sqlite_recovers_after_a_loss(|farm| &farm.here);
 }
 
 #[test]
@@ -176,7 +173,7 @@ fn sqlite_recovers_by_itself_on_another_mount() {
     sqlite_recovers_after_a_loss(|farm| &farm.there);
 }
 
-fn sqlite_recovers_after_a_loss(prepare_mount: fn(&Farm) -> &Path) {
+fn sqlite_recovers_after_a_loss(mount_of: fn(&Farm) -> &Path) {
     for (mode, journal) in [("delete", "db-journal"), ("wal", "db-wal")] {
         let farm = farm();
         let database = farm.here.join("db");
@@ -193,15 +190,10 @@ fn sqlite_recovers_after_a_loss(prepare_mount: fn(&Farm) -> &Path) {
             BufReader::new(old.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
         });
         old.kill().and_then(|()| old.wait()).unwrap();
-        assert_eio(read_write(&farm.here.join(journal)).sync_all());
+        assert!(fs::metadata(farm.there.join(journal)).unwrap().len() > 0);
         let insert = "insert into t values (zeroblob(3000))";
-        let refused = Command::new("sqlite3").arg(&database).arg(insert).output().unwrap();
-        assert!(String::from_utf8_lossy(&refused.stderr).contains("disk I/O error"), "{refused:?}");
-
-        sql(&prepare_mount(&farm).join("db"), insert);
+        sql(&mount_of(&farm).join("db"), insert);
         let check = "pragma integrity_check; select count(*) from t where x = zeroblob(3000)";
-        // Its own machine cannot tell that another's recovery has replaced what it has lost.
-        losses((&farm.cluster, &farm.here), "", &["--acknowledge"]);
         assert_eq!(sql(&database, check), "ok\n301\n");
         assert_eq!(sql(&farm.there.join("db"), check), "ok\n301\n");
     }

@@ -326,10 +326,7 @@ fn no_new_name_or_mapped_page_hides_a_lost_write() {
     let page = read_write(&here.join("page"));
     assert_eq!(Mapping::of(&page).try_load(0), None);
     page.write_all_at(b"l", 0).unwrap();
-    eventually("the old descriptor is closed", || {
-        Mapping::of(&page).store(100, b'A');
-        fs::read(there.join("page")).unwrap()[100] == b'A'
-    });
+    assert_eq!(Mapping::of(&page).try_load(100), None);
     assert_eio(page.sync_all());
     assert_eio(page.sync_all());
 }

@@ -80,7 +80,7 @@ fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
     new.set_permissions(Permissions::from_mode(0o640)).unwrap();
     fcntl_lock(&new, NonBlockingLockExclusive).unwrap();
 
-    for (mapping, file) in &old {
+    for (_, file) in &old {
         let seen = file.metadata().unwrap();
         assert_eq!((seen.ino(), seen.mode() & 0o777), (new.metadata().unwrap().ino(), 0o640));
         assert_eio(file.set_permissions(Permissions::from_mode(0o600)));
@@ -89,9 +89,11 @@ fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
         assert_eio(File::create(&by_descriptor));
         let link = farm.here.join("link");
         assert_eio(rustix::fs::linkat(CWD, by_descriptor, CWD, link, AtFlags::SYMLINK_FOLLOW));
-        mapping.store(1, b'O');
-        assert_eio(mapping.sync());
     }
+    old[0].0.store(1, b'O');
+    assert_eio(old[0].0.sync());
+    // The file now lacks that store, so only the successor's descriptors get its pages.
+    assert_eq!(old[1].0.try_load(1), None);
     assert_eq!((first.try_load(0), first.try_load(1)), (Some(b'N'), Some(b'0')));
     assert_eq!(fs::read(&there).unwrap()[..2], *b"N0");
 
@@ -100,6 +102,7 @@ fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
     assert_eq!(fcntl_lock(&rival, NonBlockingLockShared), Err(Errno::AGAIN));
     drop(old);
     fcntl_lock(&rival, NonBlockingLockShared).unwrap();
+    assert_eq!(Mapping::of(&read_write(&here)).try_load(1), None);
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl std::ops::Deref for Cluster {
 }
 
 /// Half of all clocks are at the very edge of what is allowed.
-fn drift() -> u64 {
+pub fn drift() -> u64 {
     let dice = &world().dice;
     dice.pick(&[0, DRIFT_MAX, dice.below(DRIFT_MAX), dice.below(100)])
 }
@@ -213,11 +213,6 @@ impl Cluster {
 
     pub fn client(&self) -> Actor {
         self.client_with(drift(), |_| {})
-    }
-
-    /// If it is a mount, it answers for the lost writes of the others of that machine.
-    pub fn client_on(&self, machine: baton_protocol::Machine) -> Actor {
-        self.client_with(drift(), |options| options.machine = Some(machine))
     }
 
     pub fn client_with(&self, drift: u64, adjust: impl FnOnce(&mut Options)) -> Actor {

@@ -10,15 +10,16 @@ mod program;
 mod succession;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_protocol::message::IN_FLIGHT_MAX;
-use baton_protocol::{Entry, Id, Kind, ShardId};
+use baton_protocol::{Entry, Id, Kind, Origin, ShardId};
 use futures::future::join_all;
 use program::{Mix, Program};
 
-use crate::nodes::{Actor, Cluster, Rogue, name};
+use crate::nodes::{Actor, Cluster, Rogue, drift, name};
 use crate::world::{Machine, Pid, Task, ms, now, sleep, world};
 use crate::{audit, trace};
 
@@ -27,6 +28,8 @@ pub struct Farm {
     pub cluster: Cluster,
     mix: Mix,
     actors: RefCell<Vec<Actor>>,
+    /// Those of the mounts that say where they are, by their numbers.
+    origins: RefCell<BTreeMap<usize, Origin>>,
     /// Some have been removed since.
     dirs: RefCell<Vec<Id>>,
     /// Files that everybody uses, and that keep their first names.
@@ -104,6 +107,7 @@ impl Farm {
             dirs,
             hot,
             actors: RefCell::default(),
+            origins: RefCell::default(),
             programs: RefCell::default(),
             closing: Cell::default(),
         }
@@ -111,14 +115,44 @@ impl Farm {
 
     /// Starts one more client, with its programs.
     fn hire(self: &Rc<Farm>) {
-        let dice = &world().dice;
         // In these seeds the mounts share two machines.
         let machine = baton_protocol::Machine(self.actors.borrow().len() as u64 % 2);
-        let actor = match dice.chance(0.1) {
+        let place = self.origins.borrow().len() as u64;
+        self.employ(match world().dice.chance(0.1) {
             true => self.cluster.client_with(0, |options| options.write_through = true),
-            false if world().seed % 5 < 2 => self.cluster.client_on(machine),
+            false if world().seed % 5 < 2 => self.mount_at(Origin { machine, place }),
             false => self.cluster.client(),
-        };
+        });
+    }
+
+    /// It has the shards evict any mount that was there before.
+    fn mount_at(&self, origin: Origin) -> Actor {
+        let mount = self.cluster.client_with(drift(), |it| {
+            (it.machine, it.place, it.shares_its_place) =
+                (Some(origin.machine), origin.place, false);
+        });
+        self.origins.borrow_mut().insert(mount.number, origin);
+        drop(mount.spawn(async |mount| {
+            sleep(world().dice.spread(ms(1), ms(500))).await;
+            mount.client.inherit_losses().await
+        }));
+        mount
+    }
+
+    /// Kills the client, and starts another. A mount is mostly replaced in its place, on a machine that lives on.
+    fn replace(self: &Rc<Farm>, actor: &Actor) {
+        self.cluster.kill_client(actor);
+        self.actors.borrow_mut().retain(|other| other.number != actor.number);
+        let origin = self.origins.borrow().get(&actor.number).copied();
+        let Some(origin) = origin.filter(|_| world().dice.chance(0.8)) else { return self.hire() };
+        self.cluster.break_client_links(actor, |_| true);
+        self.cluster.history.borrow_mut().evicted.insert(actor.number);
+        world().trace.count("lease: mounts replaced in their place");
+        self.employ(self.mount_at(origin));
+    }
+
+    fn employ(self: &Rc<Farm>, actor: Actor) {
+        let dice = &world().dice;
         for _ in 0..dice.among(1..3) {
             let program = actor.spawn(|actor| Program::new(self.clone(), actor).run());
             self.programs.borrow_mut().push(program);

@@ -333,11 +333,7 @@ impl Nemesis {
             Kind::UnsettleNetwork => {
                 return Some(cluster.unsettle_network(rough(world.net.weather.get())));
             }
-            Kind::KillClient => {
-                cluster.kill_client(actor);
-                self.farm.actors.borrow_mut().retain(|other| other.number != actor.number);
-                self.farm.hire();
-            }
+            Kind::KillClient => self.farm.replace(actor),
             Kind::StallLink => return Some(self.stall_link(actor)),
             Kind::StallWrite => {
                 let prefix = dice
