@@ -303,9 +303,6 @@ pub enum Fate {
     Void,
     /// The change may be in a record that the store has not taken yet.
     Unknown,
-    /// Like `Void`, from the stand-in of a shard that cannot start. Nobody can say what has become of a copy
-    /// on another link until an operator has repaired the log, which may be never. From wire 19.
-    VoidWithoutLog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -409,6 +406,9 @@ pub enum ToClient {
     Owns {
         region: Region,
     },
+    /// The last message of a shard that ends without having run. No request on this link has changed anything,
+    /// not even one that is still on its way. From wire 19.
+    NeverRan,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

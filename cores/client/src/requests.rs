@@ -412,6 +412,13 @@ impl Requests {
         self.pump(turn, links, by.shard);
     }
 
+    /// Nothing that has gone by this link can have an effect.
+    pub fn forget_copies_by(&mut self, link: LinkId) {
+        for pending in self.pending.values_mut().filter(|it| it.can_arrive_only_by(link)) {
+            pending.copies = Copies::None;
+        }
+    }
+
     /// The shard would not make the change so late. While the client is in doubt, the change is
     /// still sent now and then, because its answer may be what ends the doubt. A heavy flush is
     /// not, or on a thin link its copies would keep every renewal late.

@@ -27,6 +27,9 @@ const ATTEMPTS: usize = 100;
 impl objects::Object for Authority {
     fn seal(&self, key: &str) -> Bytes {
         match self.scopes() {
+            scopes if !self.unconfirmed.is_empty() => {
+                Level::L17.seal(key, &(self, scopes, &self.unconfirmed))
+            }
             scopes if scopes.is_empty() => seal(key, self),
             scopes => Level::L14.seal(key, &(self, scopes)),
         }
@@ -34,6 +37,11 @@ impl objects::Object for Authority {
 
     fn open(key: &str, object: &[u8]) -> Result<Authority, Damaged> {
         match Level::L13.passed_by(key, object) {
+            Some(level) if level.has_keepers() => {
+                let (mut authority, scopes, unconfirmed): (Authority, _, _) = unseal(key, object)?;
+                authority.unconfirmed = unconfirmed;
+                Ok(authority.with_scopes(scopes))
+            }
             Some(_) => unseal(key, object).map(|(it, scopes)| Authority::with_scopes(it, scopes)),
             None => unseal(key, object),
         }
@@ -174,7 +182,7 @@ pub async fn update<T>(
     bail!("too many credentials are being changed at once; try again")
 }
 
-async fn read_with_version(store: &dyn Store) -> anyhow::Result<(Authority, Version)> {
+pub(crate) async fn read_with_version(store: &dyn Store) -> anyhow::Result<(Authority, Version)> {
     let found = objects::get(store, KEY).await?;
     found.context("the store has no authority; check the URL, and that `baton format` was run")
 }

@@ -17,6 +17,7 @@ fn what_a_server_stores_is_frozen() {
         .root::<Vec<roster::Extra>>("tail of the roster from level 17")
         .root::<Authority>(credentials::KEY)
         .root::<std::collections::BTreeMap<u64, baton_protocol::Scope>>("tail of the authority")
+        .root::<std::collections::BTreeSet<u64>>("tail of the authority from level 17")
         .root::<namesakes::Endpoints>(namesakes::KEY)
         .root::<Owner>(Owner::KEY)
         .root::<Strikes>(&quarantine::key(ShardId(23)))

@@ -2,26 +2,32 @@
 //!
 //! Keepers note how many credentials have been revoked. A process that starts admits no credential that could
 //! have been revoked until they agree with its store, and neither does one whose store has fewer than they know of.
+//!
+//! A count shows a loss only if it rises on top of a state that has been vouched for. So a revocation is first
+//! stored as **unconfirmed**, which puts it in force and leaves the count alone, and is counted by a second swap.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail, ensure};
 use baton_keeper::KeeperName;
 use baton_keeper::voucher::{Verdict, Voucher};
 use baton_net::clock;
 use baton_net::problems::{Kind, Problems};
 use baton_net::security::{Admission, Authority, Credential};
 use baton_protocol::{Identity, Tick};
-use baton_store::Store;
+use baton_store::{Condition, Store, StoreError, Version};
 
 use crate::keeper_links::{KeeperLinks, News};
-use crate::{FileSystem, Guarded, Roster, credentials};
+use crate::{FileSystem, Guarded, Roster, credentials, objects};
 
 /// How often a process looks, and for how long each look waits for the keepers.
 const REVIEW: Duration = Duration::from_secs(2);
+/// How long a command waits for keepers that are away.
+const CONFIRMING: Duration = Duration::from_secs(5);
 const REVOCATIONS: &str = "the revocations";
 const WENT_BACK: &str = "it is an older copy, which lacks revocations that the keepers know of. Put the \
     newest back or, to issue all credentials anew, run `baton adopt`";
@@ -35,6 +41,30 @@ struct Vouching {
     is_vouched: bool,
 }
 
+/// The store's authority, and what the keepers say of it.
+struct Finding {
+    authority: Authority,
+    version: Version,
+    verdict: Verdict,
+}
+
+impl Finding {
+    /// Has the unconfirmed revocations counted, if they rest on a state that has been vouched for.
+    /// Returns whether there were such. Only another look tells what has come of it.
+    async fn confirm(&self, store: &dyn Store) -> Result<bool, StoreError> {
+        if self.verdict != Verdict::Vouched || self.authority.unconfirmed.is_empty() {
+            return Ok(false);
+        }
+        let mut confirmed = self.authority.clone();
+        confirmed.unconfirmed.clear();
+        let when = Condition::Matches(self.version.clone());
+        match objects::put(store, credentials::KEY, &confirmed, when).await {
+            Ok(()) | Err(StoreError::Lost) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+}
+
 impl Vouching {
     fn new(identity: &Identity, credential: Credential) -> Vouching {
         let voucher = Voucher::new(identity.id, credentials::KEY, fastrand::u64(..), Vec::new());
@@ -43,18 +73,17 @@ impl Vouching {
         Vouching { links, voucher, logs, keepers: Vec::new(), is_vouched: false }
     }
 
-    /// Returns the serials that the store has as revoked, and what the keepers say of that.
-    async fn look(&mut self, store: &dyn Store) -> anyhow::Result<(Vec<u64>, Verdict)> {
+    async fn look(&mut self, store: &dyn Store) -> anyhow::Result<Finding> {
         let look = self.logs.begin_look();
         let roster = Roster::read(store).await?;
         self.logs.looked(look, roster.shards().count() as u64);
         self.follow(&roster);
         let look = self.voucher.begin_look();
-        let revoked = revoked_in(&credentials::read(store).await?);
-        self.voucher.looked(look, revoked.len() as u64);
+        let (authority, version) = credentials::read_with_version(store).await?;
+        self.voucher.looked(look, authority.confirmed().len() as u64);
         let verdict = self.await_verdict(clock::tick() + REVIEW).await;
         self.is_vouched = verdict == Verdict::Vouched;
-        Ok((revoked, verdict))
+        Ok(Finding { authority, version, verdict })
     }
 
     /// The keepers that vouch change by one at a time, and only once they have vouched. A keeper leaves the roster
@@ -150,10 +179,6 @@ impl Vouching {
     }
 }
 
-fn revoked_in(authority: &Authority) -> Vec<u64> {
-    authority.issued().iter().filter(|it| it.revoked).map(|it| it.serial).collect()
-}
-
 /// Runs for as long as the process does. If the cluster `has_keepers` already, no caller may have been admitted yet.
 /// Returns a flag that says whether too few keepers answer this process.
 pub(crate) fn watch(
@@ -173,8 +198,12 @@ pub(crate) fn watch(
         }
         loop {
             let mut next = clock::tick() + REVIEW;
-            if let Ok((revoked, verdict)) = vouching.look(&*store).await {
-                admission.revoke(revoked, clock::wall());
+            if let Ok(finding) = vouching.look(&*store).await {
+                admission.revoke(Vec::from_iter(finding.authority.revoked()), clock::wall());
+                if finding.confirm(&*store).await == Ok(true) {
+                    next = clock::tick();
+                }
+                let verdict = finding.verdict;
                 match &verdict {
                     Verdict::Waiting(doubt)
                         if admission.wants_credentials() && admission.holds_back(u64::MAX) =>
@@ -231,28 +260,54 @@ pub(crate) async fn hand_over(
     }
 }
 
-/// Revokes the credentials with this name or serial. Returns how many, and why the keepers have not noted
-/// that, if they should have. Servers have them note it as soon as they can.
-pub async fn revoke(url: &str, which: &str) -> anyhow::Result<(usize, Option<String>)> {
-    let store = &FileSystem::open_even_if_damaged(url).await?;
-    let update = async || credentials::update(&**store, |authority| authority.revoke(which)).await;
-    let identity = &match FileSystem::open(url).await {
-        Ok(it) if it.superblock.level.has_keepers() => it.identity,
-        _ => return Ok((update().await?, None)),
+/// Revokes the credentials with this name or serial, and returns how many. With keepers, it succeeds only once
+/// no older copy of the store can undo that.
+pub async fn revoke(url: &str, which: &str) -> anyhow::Result<usize> {
+    let store = &*FileSystem::open_even_if_damaged(url).await?;
+    let opened = FileSystem::open(url).await;
+    let has_keepers = match &opened {
+        Ok(it) => it.superblock.level.has_keepers(),
+        // A damaged superblock must not keep a stolen credential in force.
+        Err(_) => Roster::read(store).await?.level.has_keepers(),
     };
-    let credential = credentials::read(&**store).await?.for_own_use("revoke")?;
-    let mut vouching = Vouching::new(identity, credential);
-    let mut ask = async || loop {
-        match vouching.look(&**store).await?.1 {
+    let (count, revoked) = credentials::update(store, |authority| {
+        let confirmed = authority.confirmed();
+        let count = authority.revoke(which)?;
+        if has_keepers {
+            authority.unconfirmed = &authority.revoked() - &confirmed;
+        }
+        Ok((count, authority.revoked()))
+    })
+    .await?;
+    if has_keepers {
+        async { await_confirmation(store, &opened?.identity, &revoked).await }.await.context(
+            "the revocation is stored, but an older copy of the store could still undo it. Mend \
+             this, and give the command again",
+        )?;
+    }
+    Ok(count)
+}
+
+async fn await_confirmation(
+    store: &dyn Store,
+    identity: &Identity,
+    revoked: &BTreeSet<u64>,
+) -> anyhow::Result<()> {
+    let credential = credentials::read(store).await?.for_own_use("revoke")?;
+    let (mut vouching, deadline) =
+        (Vouching::new(identity, credential), clock::tick() + CONFIRMING);
+    loop {
+        let finding = vouching.look(store).await?;
+        let is_late = clock::tick() >= deadline;
+        match &finding.verdict {
+            Verdict::Vouched if finding.authority.confirmed().is_superset(revoked) => return Ok(()),
+            Verdict::Vouched => {
+                ensure!(finding.confirm(store).await?, "the store has lost it again")
+            }
             Verdict::LookAgain => {}
-            Verdict::Vouched => return Ok(None),
-            Verdict::Waiting(doubt) => return Ok(Some(doubt.to_string())),
-            Verdict::OtherFileSystem => return Ok(Some("they keep another file system".into())),
+            Verdict::Waiting(doubt) => ensure!(!is_late, "{doubt}"),
+            Verdict::OtherFileSystem => bail!("the keepers keep another file system"),
             Verdict::WentBack => bail!("the store's {} is damaged: {WENT_BACK}", credentials::KEY),
         }
-    };
-    // A revocation on top of an older copy would hide that it is one.
-    let doubt = ask().await?;
-    let count = update().await?;
-    Ok((count, if doubt.is_some() { doubt } else { ask().await? }))
+    }
 }

@@ -2,12 +2,19 @@
 import contextlib, itertools, os, signal, subprocess
 from helpers.processes import is_stopped, wait_until
 from helpers.shards import address
+from helpers.stores import servers
 
 tables = itertools.count()
 
 
 def port(c, server):
     return address(c, server).rsplit(":", 1)[1]
+
+
+def await_broken_links(c, *names):
+    """Until mount A has noticed that these servers are dead. A change that it sends before that may have been made."""
+    sockets = lambda it: subprocess.check_output(["ss", "-Htnp", "dst", servers(c)[int(it.removeprefix("server-"))]], text=True)
+    wait_until(lambda: all(f"pid={c.pid('mount-0')}," not in sockets(it) for it in names))
 
 
 @contextlib.contextmanager

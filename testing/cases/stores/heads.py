@@ -3,6 +3,7 @@ import glob, os, random, shutil, signal, subprocess, time
 from harness import BATON, background, case, child, error_of, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.constants import SHORT_LEASE
+from helpers.links import await_broken_links
 from helpers.stores import (
     ALONE, SPLIT, WRITE_BACK, address, adopt, copy, frame, mount, records, said, serve, servers, settle_on_pages, shown, start, stop, up, within,
 )
@@ -13,7 +14,7 @@ CEPH_LOCAL = os.path.abspath("scripts/ceph-local")
 @case("--servers", "1", bug="K46")
 def calls_wait_for_ever_on_a_damaged_log(c):
     put(c.a + "/f", b"x")
-    c.signal("server-0", signal.SIGKILL)
+    c.signal("server-0", signal.SIGKILL), await_broken_links(c, "server-0")
     records = [path for path in sorted(glob.glob(c.dir + "/store/log/0/**", recursive=True)) if os.path.isfile(path)]
     put(records[-2], bytes(len(get(records[-2]))))
     background(c.baton, "up", c.dir)
@@ -32,7 +33,7 @@ def calls_wait_on_a_damaged_claim_whose_server_is_down(c):
     claim = get(c.dir + "/store/shard/0+")
     dead, alive = ("server-0", "server-1") if b"server-0" in claim else ("server-1", "server-0")
     assert dead.encode() in claim, "the claim names no server"
-    c.signal(dead, signal.SIGKILL)
+    c.signal(dead, signal.SIGKILL), await_broken_links(c, dead)
     time.sleep(1)
     put(c.dir + "/store/shard/0+", bytes(len(claim)))
     c.signal(alive, signal.SIGCONT)
@@ -51,6 +52,7 @@ def calls_wait_on_a_damaged_claim_after_every_server_was_restarted(c):
             c.signal(server, which)
     while any(map(c.is_running, servers)):
         time.sleep(0.05)
+    await_broken_links(c, *servers)
     claim = get(path)
     put(path, bytes(len(claim)))
     background(c.baton, "up", c.dir)

@@ -116,13 +116,8 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             say!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
         }
         Verb::Revoke { store, name } => {
-            let (count, doubt) = baton_server::revoke(&store.url(), &name).await?;
+            let count = baton_server::revoke(&store.url(), &name).await?;
             say!("Revoked: {count}. If a holder has keys to the store, change those too.");
-            if let Some(why) = doubt {
-                say!(
-                    "The keepers have not noted this yet ({why}). Until a server has had them do so, an older copy of the store would undo it."
-                );
-            }
         }
         Verb::List { store, output } => {
             let store = store.open().await?;

@@ -79,6 +79,7 @@ impl Core {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
             ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
+            ToClient::NeverRan => requests.forget_copies_by(link),
             ToClient::Watched { id } => self.files.watched(id, turn.now),
             ToClient::Warn { id, nonce } => turn.effects.push(Effect::Warn(id, (link, nonce))),
             ToClient::Recall { id, nonce } => {

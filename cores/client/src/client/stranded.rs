@@ -5,8 +5,8 @@
 //!
 //! - A change that somebody is waiting for is *withdrawn*, so that it is not made long after its
 //!   caller was told that it had failed. If it may have been made already, its caller waits until the
-//!   shard can say, or is killed. A client that the servers turn away, or whose shard's log is damaged, may
-//!   never hear. Its error says that the outcome is unknown.
+//!   shard can say, or is killed. A client that the servers turn away may never hear. Its error says that
+//!   the outcome is unknown.
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
 
 use baton_protocol::message::{Fate, Reply};
@@ -59,14 +59,12 @@ impl Core {
             return;
         }
         let was_withdrawn = pending.withdrawn.replace(why).is_some();
-        let is_void =
-            matches!(fate, Fate::Void | Fate::VoidWithoutLog) && pending.can_arrive_only_by(link);
+        let is_void = fate == Fate::Void && pending.can_arrive_only_by(link);
         // Its reply was waiting for the log. Asked again, the shard answers from its stored state.
         let is_worth_repeating = pending.op.only_looks() && fate == Fate::Unknown && !was_withdrawn;
         // Other changes take or give up the client's own claims, which it can undo.
         let must_wait = pending.op.is_guarded()
             && !pending.is_orphaned
-            && fate != Fate::VoidWithoutLog
             && matches!(why, StoreRefusal::Store { .. });
         if is_worth_repeating {
             session.requests.dispatch(turn, links, seq);

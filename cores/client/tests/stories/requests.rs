@@ -1,5 +1,5 @@
 use baton_protocol::flow::REQUEST_WINDOW_BYTES;
-use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
+use baton_protocol::message::{Fate, IN_FLIGHT_MAX, ToClient, ToShard};
 use baton_protocol::{Ino, Kind, NewInode, Op, Outcome};
 
 use crate::story::*;
@@ -23,6 +23,25 @@ fn a_change_is_sent_again_under_its_own_number_until_it_is_answered() {
         [0, 0, 1, 3, 5, 7, 9]
     );
     assert_eq!(story.look_up(A).answered_below, change.seq);
+}
+
+#[test]
+fn a_change_fails_at_a_stand_in_only_if_no_shard_that_ran_has_had_it() {
+    for has_run in [false, true] {
+        let mut story = Story::new();
+        let ticket = story.begin(|core, ticket| core.call(ticket, unlink()));
+        let seq = story.request(A).seq;
+        if !has_run {
+            story.hear(A, ToClient::NeverRan);
+        }
+        story.break_link(A);
+        story.wait(600);
+        for fate in [Fate::Unmade, Fate::Void] {
+            story.renew(A);
+            story.hear(A, ToClient::StoreRefuses { seq, is_full: false, fate });
+        }
+        assert_eq!(story.outcome(ticket).map(|it| it.is_err()), (!has_run).then_some(true));
+    }
 }
 
 #[test]

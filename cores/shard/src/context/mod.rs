@@ -65,7 +65,7 @@ pub struct Context {
     store_is_full: bool,
     /// When the measurement of the room began, if a newer one is worth waiting for.
     room_measured: Option<Tick>,
-    pub has_no_log: bool,
+    has_no_log: bool,
     /// This shard's share of the room that is left in the store, in bytes.
     share_of_room: usize,
     /// Changes wait at so many dirty bytes. A store can fill in a moment, and what was dirty by then

@@ -218,7 +218,6 @@ impl Handler<'_> {
                 && !known.transactions.contains_key(&(id, call))
         });
         match is_unmade {
-            true if request.is_withdrawn() && self.cx.has_no_log => Fate::VoidWithoutLog,
             true if request.is_withdrawn() => Fate::Void,
             true => Fate::Unmade,
             false => Fate::Unknown,

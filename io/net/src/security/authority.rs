@@ -1,6 +1,6 @@
 //! The key that signs a cluster's credentials, and the list of what it has signed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use baton_protocol::permission::{Identities, Ids, PermitKey};
@@ -26,6 +26,10 @@ pub struct Authority {
     certificate: String,
     /// Only grows, and an entry only changes by being revoked: no state ever comes back.
     issued: Vec<Issued>,
+    /// The serials that have been revoked on top of a state for which no keeper had vouched. They are in force, but
+    /// keepers do not count them, or they could make up for revocations that the store has lost. Stored after the scopes.
+    #[serde(skip)]
+    pub unconfirmed: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +64,8 @@ impl Authority {
     pub fn new(cluster: u64) -> Result<Authority, AuthorityError> {
         let key = new_key()?;
         let certificate = own_parameters(cluster).self_signed(&key)?.pem();
-        Ok(Authority { cluster, key: key.serialize_pem(), certificate, issued: Vec::new() })
+        let (issued, unconfirmed) = Default::default();
+        Ok(Authority { cluster, key: key.serialize_pem(), certificate, issued, unconfirmed })
     }
 
     pub fn cluster(&self) -> u64 {
@@ -129,13 +134,25 @@ impl Authority {
 
     /// Takes in what another state of this authority has issued and revoked. Returns whether that was news.
     pub fn catch_up_with(&mut self, other: &Authority) -> bool {
-        let before = self.issued.clone();
+        let (before, confirmed_before) = (self.issued.clone(), self.confirmed());
         if self.key == other.key {
+            let confirmed = &confirmed_before | &other.confirmed();
             self.issued.extend(other.issued.iter().skip(before.len()).cloned());
             let pairs = self.issued.iter_mut().zip(&other.issued);
             pairs.for_each(|(ours, theirs)| ours.revoked |= theirs.revoked);
+            self.unconfirmed.extend(&other.unconfirmed);
+            self.unconfirmed.retain(|serial| !confirmed.contains(serial));
         }
-        self.issued != before
+        self.issued != before || self.confirmed() != confirmed_before
+    }
+
+    pub fn revoked(&self) -> BTreeSet<u64> {
+        self.issued.iter().filter(|it| it.revoked).map(|it| it.serial).collect()
+    }
+
+    /// The revocations that keepers count.
+    pub fn confirmed(&self) -> BTreeSet<u64> {
+        &self.revoked() - &self.unconfirmed
     }
 
     /// Whether this credential, as PEM, is one of ours.

@@ -82,13 +82,15 @@ impl Evidence {
         self.refuse_an_earlier_generation(file_system.identity.id)?;
         // Such a copy names no keepers, so none would be asked.
         let of_keepers = self.folder.note_of_keepers();
-        ensure!(
-            !of_keepers.exists(),
-            "{} is an older copy, from before the file system had keepers, as {} shows. Check this \
-             machine's CEPH_CONF, AWS_ENDPOINT or disks or, to give up all that is newer, run `baton adopt`",
-            self.url,
-            of_keepers.display()
-        );
+        if of_keepers.exists() {
+            self.stop_those_that_know_less(file_system).await;
+            bail!(
+                "{} is an older copy, from before the file system had keepers, as {} shows. Check this \
+                 machine's CEPH_CONF, AWS_ENDPOINT or disks or, to give up all that is newer, run `baton adopt`",
+                self.url,
+                of_keepers.display()
+            );
+        }
         let (store, mut lacks) = (&*file_system.store, Vec::new());
         for note in self.notes.iter().filter(|it| it.has_our_name) {
             let own = Vec::from_iter(note.marks.iter().copied().filter(|it| it.1.fence.is_some()));
@@ -104,14 +106,18 @@ impl Evidence {
         let Some((record, path)) = lacks.first() else {
             return self.refuse_an_earlier_site(store).await;
         };
-        // Servers that know less may be running, or start later.
-        self.high_water().review(store, file_system.superblock.leases.read).await;
+        self.stop_those_that_know_less(file_system).await;
         bail!(
             "{} lacks {record}, which this server has stored there and noted in {path}: the log's end \
              is lost, or the metadata is an older copy. Check this machine's CEPH_CONF, AWS_ENDPOINT \
              or disks or, to give up all that is newer, run `baton adopt`",
             self.url
         )
+    }
+
+    /// Such servers may be running, or start later.
+    async fn stop_those_that_know_less(&self, FileSystem { store, superblock, .. }: &FileSystem) {
+        self.high_water().review(&**store, superblock.leases.read).await;
     }
 
     fn refuse_an_earlier_generation(&self, id: u64) -> anyhow::Result<()> {

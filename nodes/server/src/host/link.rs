@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_net::Connection;
 use baton_net::greeting::Peer;
-use baton_protocol::message::{Fact, Fate, Reply, ToClient, ToShard};
+use baton_protocol::message::{Fact, Reply, ToClient, ToShard};
 use baton_protocol::{Holdings, Op, Seq, SessionId, Tick};
 use baton_shard::{LinkId, Shard};
 use parking_lot::Mutex;
@@ -153,10 +153,8 @@ impl Link {
         if let (ToClient::Reply(reply), ..19) = (&mut message, self.peer.wire) {
             reply.facts.retain(|it| !matches!(it, Fact::Incomplete { .. }));
         }
-        if let (ToClient::StoreRefuses { fate: fate @ Fate::VoidWithoutLog, .. }, ..19) =
-            (&mut message, self.peer.wire)
-        {
-            *fate = Fate::Void;
+        if let (ToClient::NeverRan, ..19) = (&message, self.peer.wire) {
+            return None;
         }
         let answered = match message {
             ToClient::Reply(Reply { seq, .. })
