@@ -378,7 +378,9 @@ impl FailoverMonitor {
         if let Some(ward) = self.shards.get_mut(&shard) {
             ward.has_served |= run.serving && run.term == ward.host.term;
             if run.term == ward.host.term {
-                ward.was_refused = run.is_refused || ward.was_refused && !run.serving;
+                // With keepers it serves on for a while after its log has come to a stop.
+                let is_stuck = !run.serving || run.stalled_for >= OUTAGE / 4;
+                ward.was_refused = run.is_refused || ward.was_refused && is_stuck;
                 let is_past_grace = self.now - ward.term_since >= self.config.leases.read;
                 if run.serving && run.stalled_for < self.config.leases.read && is_past_grace {
                     ward.progressed = self.now;

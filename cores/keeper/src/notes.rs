@@ -21,6 +21,8 @@ use crate::stamp::Stamp;
 /// A keeper is **away** once a call has been repeated this often in vain. This counts calls and not time,
 /// so that a caller that has been paused does not take its own pause for the keepers' silence.
 const REPEATS_UNTIL_AWAY: u32 = 4;
+/// A keeper's pace is the mean of about so many notes, so that one slow sync does not make it a slow keeper.
+const PACE_NOTES: u32 = 16;
 
 /// Why the keepers do not vouch yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,8 @@ struct Peer {
     /// The furthest stamp that it has told of, and the last look that had begun by then.
     told: Option<Seen>,
     awaited: Option<Awaited>,
+    /// How long its notes have lately taken. Spares take notes too, so members can be compared with them.
+    pace: Duration,
 }
 
 struct Awaited {
@@ -209,6 +213,8 @@ impl Notes {
                     known.learn(standing);
                 }
                 if let Some(awaited) = &mut peer.awaited {
+                    let took = (now - awaited.silent_since).min(self.late);
+                    peer.pace = (peer.pace * (PACE_NOTES - 1) + took) / PACE_NOTES;
                     (awaited.silent_since, awaited.repeats) = (now, 0);
                 }
                 Some(stamp)
@@ -364,6 +370,10 @@ impl Notes {
     /// The keeper's present life, if it answers in time.
     pub fn prompt(&self, now: Tick, name: &KeeperName) -> Option<&Known> {
         self.peers.get(name).filter(|peer| !peer.is_late(now, self.late))?.known.as_ref()
+    }
+
+    pub fn pace(&self, name: &KeeperName) -> Duration {
+        self.peers.get(name).map_or(Duration::ZERO, |peer| peer.pace)
     }
 
     /// Whether some keeper can catch up only by a look that has not begun.

@@ -11,8 +11,6 @@
 //! trim(below)                                    a checkpoint stands in for those records
 //! ```
 
-use std::time::Duration;
-
 use baton_protocol::Tick;
 use baton_protocol::store::{StoreOp, Version};
 use bytes::Bytes;
@@ -46,9 +44,6 @@ pub trait Log {
 
     /// How many appends may be uncommitted at once. It is zero while the log can take none.
     fn window(&self, now: Tick) -> usize;
-
-    /// Appends gain nothing from starting closer together than this.
-    fn spacing(&self) -> Duration;
 }
 
 /// Neither position ever falls, and `drained <= committed`. Both are zero before the fence.

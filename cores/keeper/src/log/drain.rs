@@ -27,7 +27,7 @@ impl Drain {
         mut index: Index,
         changes_segment: bool,
         trim_below: u64,
-        is_tail_old: bool,
+        spills: bool,
         cx: &mut Context,
         out: &mut Vec<Output>,
     ) -> Drain {
@@ -35,8 +35,6 @@ impl Drain {
         let trimmed = index.runs.drain(..spent).collect();
         let (shard, limits) = (cx.setup.shard, cx.setup.limits);
         let mut unwritten_runs = BTreeSet::new();
-        let spills =
-            is_tail_old || index.tail.iter().map(weight).sum::<usize>() > limits.tail_bytes;
         // A repair compares the last record with the keepers'.
         let left = usize::from(index.tail.last().is_some_and(|it| weight(it) <= limits.tail_bytes));
         while spills && index.tail.len() > left {

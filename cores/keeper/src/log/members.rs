@@ -6,9 +6,12 @@ use std::time::Duration;
 use baton_protocol::Tick;
 
 use super::context::Context;
-use super::setup::Limits;
+use super::setup::{Limits, Listed};
 use crate::index::{MEMBERS, Member};
 use crate::message::KeeperName;
+
+/// A difference of pace that means nothing.
+const NOISE: Duration = Duration::from_millis(1);
 
 /// Members that have failed. One slow sync keeps a keeper out only for a moment. Each failure that soon follows
 /// its return doubles that, so that a slow disk seldom makes a call wait.
@@ -44,6 +47,8 @@ impl LeftOut {
 }
 
 /// Three of these keepers that answer in time, on three machines, and that are not left out until later.
+///
+/// Every commit waits for the slowest member. So a keeper that takes much longer than the third quickest comes last.
 pub(super) fn choose_members(
     now: Tick,
     keepers: &[KeeperName],
@@ -52,18 +57,29 @@ pub(super) fn choose_members(
 ) -> Option<[Member; MEMBERS]> {
     // Shards begin at different keepers, to spread the load over more than three.
     let first = usize::from(cx.setup.shard.0).checked_rem(cx.listed.len())?;
+    let in_turn = cx.listed[first..].iter().chain(&cx.listed[..first]);
+    let mut candidates = Vec::from_iter(
+        in_turn
+            .filter(|it| keepers.contains(&it.name) && !left_out.has(now, &it.name))
+            .filter_map(|it| Some((it, cx.notes.prompt(now, &it.name)?))),
+    );
+    let mut paces = Vec::from_iter(candidates.iter().map(|(it, _)| cx.notes.pace(&it.name)));
+    paces.sort_unstable();
+    let usual = *paces.get(MEMBERS - 1)?;
+    // Among the quick ones, only the order of the turn counts.
+    candidates.sort_by_key(|(it, _)| cx.notes.pace(&it.name).max(usual + usual / 2 + NOISE / 2));
     let (mut members, mut machines) = (Vec::new(), Vec::new());
-    for listed in cx.listed[first..].iter().chain(&cx.listed[..first]) {
-        let name = &listed.name;
-        if members.len() < MEMBERS
-            && keepers.contains(name)
-            && !left_out.has(now, name)
-            && !machines.contains(&&listed.machine)
-            && let Some(known) = cx.notes.prompt(now, name)
-        {
+    for (Listed { name, machine }, known) in candidates {
+        if members.len() < MEMBERS && !machines.contains(&machine) {
             members.push(Member { name: name.clone(), disk: known.disk, life: known.life });
-            machines.push(&listed.machine);
+            machines.push(machine);
         }
     }
     members.try_into().ok()
+}
+
+/// Whether a change of members, for which commits wait one drain, would halve the time that they take.
+pub(super) fn is_much_quicker(other: &[Member], present: &[Member], cx: &Context) -> bool {
+    let slowest = |members: &[Member]| members.iter().map(|it| cx.notes.pace(&it.name)).max();
+    slowest(other).map(|it| 2 * it + NOISE) < slowest(present)
 }

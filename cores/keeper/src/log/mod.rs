@@ -143,6 +143,11 @@ impl Replicated {
         }
     }
 
+    /// How long the store has lately taken for a drain.
+    pub fn drain_time(&self) -> Duration {
+        if let Phase::Owner(owner) = &self.phase { owner.drain_time() } else { Duration::ZERO }
+    }
+
     pub fn status(&self) -> Status {
         let notes = &self.cx.notes;
         let status =
@@ -317,9 +322,5 @@ impl Log for Replicated {
             Phase::Owner(owner) if self.is_fenced() => owner.window(now, &self.cx),
             _ => 0,
         }
-    }
-
-    fn spacing(&self) -> Duration {
-        Duration::ZERO
     }
 }

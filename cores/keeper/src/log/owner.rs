@@ -4,6 +4,7 @@
 //! trim, and add or remove one keeper.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use baton_log::{Answer, Output, Progress, Tag};
 use baton_protocol::Tick;
@@ -13,8 +14,9 @@ use bytes::Bytes;
 
 use super::context::Context;
 use super::drain::Drain;
-use super::members::{LeftOut, choose_members};
+use super::members::{LeftOut, choose_members, is_much_quicker};
 use super::segment::Segment;
+use super::setup::Limits;
 use super::takeover::Inherited;
 use crate::index::{Index, KEEPERS_MAX, Run, weight};
 use crate::message::{Call, KeeperName, Life};
@@ -22,7 +24,7 @@ use crate::notes::Seen;
 use crate::stamp::{Stamp, Writer};
 
 /// How many records may be uncommitted in a segment, and while each drain commits all that have gathered.
-const WINDOW: usize = 8;
+const WINDOW: usize = 32;
 const WINDOW_THROUGH_THE_STORE: usize = 64;
 /// No record is taken while the index names this many runs. Checkpoints come long before that.
 const RUNS_MAX: usize = 1 << 16;
@@ -42,6 +44,9 @@ pub(super) struct Owner {
     /// The term is about to end, and opens no more segments.
     pub is_leaving: bool,
     drain: Option<Drain>,
+    /// When the last drain began, and how long the last two took.
+    drain_began: Tick,
+    drains_took: [Duration; 2],
     /// The last swap that answers may rest on. There is none until the keepers have vouched for the first.
     pub noted: Option<Stamp>,
     pub is_unvouched: bool,
@@ -74,6 +79,8 @@ impl Owner {
             left_out: LeftOut::default(),
             is_leaving: false,
             drain: None,
+            drain_began: now,
+            drains_took: Default::default(),
             noted: None,
             is_unvouched: false,
             committed: 0,
@@ -105,10 +112,17 @@ impl Owner {
         self.segment.as_ref().filter(|it| !it.has_ended)
     }
 
+    /// One stall does not show that the next drain will be slow.
+    pub fn drain_time(&self) -> Duration {
+        self.drains_took[0].min(self.drains_took[1])
+    }
+
     pub fn window(&self, now: Tick, cx: &Context) -> usize {
         let limits = cx.setup.limits;
+        // A record waits for the drain that is under way and for its own, and either may have to store a run first.
+        let age_max = limits.undrained_time + 4 * self.drain_time();
         let is_far_ahead = self.undrained_bytes >= limits.undrained_bytes
-            || self.undrained.front().is_some_and(|(_, at)| now - *at >= limits.undrained_time);
+            || self.undrained.front().is_some_and(|(_, at)| now - *at >= age_max);
         match self.open_segment() {
             _ if is_far_ahead || self.index.runs.len() >= RUNS_MAX => 0,
             Some(_) => WINDOW,
@@ -160,6 +174,7 @@ impl Owner {
         let Some(drain) = self.drain.take_if(|it| it.stored(tag)) else { return Ok(()) };
         let Answer::Won(version) = answer else { return Err(SwapLost) };
         let Drain { index, changes_segment, trimmed, look, .. } = drain;
+        self.drains_took = [self.drains_took[1], now - self.drain_began];
         let stamp = index.stamp;
         self.send_for_repairs(now, stamp.end, cx);
         let drained = self.undrained.drain(..(stamp.end - self.index.stamp.end) as usize);
@@ -230,30 +245,44 @@ impl Owner {
         }
         if let Some(segment) = self.open_segment() {
             let is_late = segment.waiting_since().is_some_and(|it| now - it >= limits.late);
-            let late = segment.laggards().filter(|_| is_late);
+            // It may be this process or all disks that have stalled, so a member is left out only once a drain has beaten it.
+            let is_overtaken = segment.end() < self.progress().drained;
+            let late = segment.laggards().filter(|_| is_late && is_overtaken);
             let names = segment.members.iter().map(|it| &it.name);
             let unlisted = names.filter(|name| !cx.listed.iter().any(|it| it.name == **name));
             for name in Vec::from_iter(late.chain(unlisted).cloned()) {
                 self.has_failed(now, &name, cx);
             }
+            if is_late {
+                self.need_drained = self.next_position().max(self.need_drained);
+            }
         }
         // Nothing is built on the first swap before the keepers have vouched for it.
         if self.drain.is_none() && (self.swaps() == 0 || self.noted.is_some()) {
-            self.drain = self.begin_drain(now, cx, out);
+            (self.drain, self.drain_began) = (self.begin_drain(now, cx, out), now);
         }
         if let Some(drain) = &mut self.drain {
             drain.poll(self.version.as_ref(), cx, out);
         }
         let late_at =
             self.open_segment().and_then(Segment::waiting_since).map(|it| it + limits.late);
-        let drain_at =
-            self.undrained.front().map(|(_, at)| *at + limits.drain).filter(|at| now < *at);
-        late_at.into_iter().chain(drain_at).chain(self.left_out.next_return(now)).min()
+        let drain_at = self.undrained.front().map(|(_, at)| *at + limits.drain);
+        let due = late_at.into_iter().chain(drain_at).filter(|at| now < *at);
+        due.chain(self.left_out.next_return(now)).min()
     }
 
     fn begin_drain(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Drain> {
         let limits = cx.setup.limits;
         let keepers = self.next_keepers(cx);
+        let are_records_due = self.undrained.front().is_some_and(|(_, at)| {
+            self.open_segment().is_none()
+                || self.need_drained > self.index.stamp.end
+                || now - *at >= limits.drain
+                || self.undrained_bytes >= limits.undrained_bytes / 2
+        });
+        if are_records_due {
+            self.end_a_slow_segment(now, cx);
+        }
         let changes_segment = self.open_segment().is_none();
         let members = match changes_segment {
             true if self.is_leaving => None,
@@ -265,12 +294,6 @@ impl Owner {
             ),
             false => self.index.members.clone(),
         };
-        let are_records_due = self.undrained.front().is_some_and(|(_, at)| {
-            changes_segment
-                || self.need_drained > self.index.stamp.end
-                || now - *at >= limits.drain
-                || self.undrained_bytes >= limits.undrained_bytes / 2
-        });
         let is_due = are_records_due
             || self.swaps() == 0
             || changes_segment && (self.segment.is_some() || members.is_some())
@@ -287,13 +310,34 @@ impl Owner {
             end: self.next_position(),
             keeper_changes: index.stamp.keeper_changes + u64::from(keepers.is_some()),
         };
+        let spills = self.spills(now, limits);
         index.tail.extend(self.undrained.iter().map(|(record, _)| record.clone()));
         (index.keepers, index.members) = (keepers.unwrap_or(index.keepers), members);
-        let is_tail_old = self.spill_at <= now;
-        if is_tail_old {
+        if spills {
             self.spill_at = now + limits.tail_time;
         }
-        Some(Drain::begin(index, changes_segment, self.trim_below, is_tail_old, cx, out))
+        Some(Drain::begin(index, changes_segment, self.trim_below, spills, cx, out))
+    }
+
+    /// Whether the next drain first moves the index's tail into runs, which takes one more write in turn.
+    /// One that something waits for leaves that to the drain after it, unless the last has done so too.
+    fn spills(&self, now: Tick, limits: Limits) -> bool {
+        let stored = self.index.tail.iter().map(weight).sum::<usize>();
+        let is_awaited = self.open_segment().is_none() || self.need_drained > self.index.stamp.end;
+        let (bytes_max, spill_at) =
+            match is_awaited && self.swaps() > 0 && stored <= limits.tail_bytes {
+                true => (limits.run_bytes / 2, self.spill_at + limits.tail_time / 4),
+                false => (limits.tail_bytes, self.spill_at),
+            };
+        stored + self.undrained_bytes > bytes_max || spill_at <= now
+    }
+
+    fn end_a_slow_segment(&mut self, now: Tick, cx: &Context) {
+        if let Some(segment) = &mut self.segment
+            && let Some(others) = choose_members(now, &self.index.keepers, &self.left_out, cx)
+        {
+            segment.has_ended |= is_much_quicker(&others, &segment.members, cx);
+        }
     }
 
     /// The set of keepers that is one step nearer to the listed ones, if it may be stored.

@@ -26,16 +26,16 @@ pub struct Setup {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// A member that has not answered for a record after this long is replaced.
+    /// A record that some member has not answered for after this long is drained at once. If that is quicker, the member is replaced.
     pub late: Duration,
     /// Calls that have no answer are repeated after this long.
     pub repeat: Duration,
     /// A record that nothing waits for is drained after this long.
     pub drain: Duration,
-    /// No record is taken while the oldest undrained one has this age, or while they all have this weight.
+    /// No record is taken while the oldest undrained one is this much older than a slow store explains, or while they all have this weight.
     pub undrained_time: Duration,
     pub undrained_bytes: usize,
-    /// The most that the records in the index weigh.
+    /// The most that the records in the index weigh, except after one drain that something has waited for.
     pub tail_bytes: usize,
     /// They go into a run after this long, before pages have their edits. If a backup is copied over the store,
     /// that run then shows that the index is older than the pages.

@@ -1,5 +1,6 @@
 //! Random faults, as many as the keepers promise to outlast. Then all is healed, and the log must serve.
 
+use baton_keeper::Index;
 use baton_keeper::log::Finding;
 use baton_log::{Event, Log};
 use baton_protocol::sabotage::{Defence, without};
@@ -31,7 +32,18 @@ struct Backup {
     disks: Vec<Vec<u8>>,
 }
 
+/// The runs that a replay needs and the store lacks, or the index if that has been trimmed too far. A swap or a deletion
+/// that was under way when the store went back can have done that, and no repair mends it.
+fn harm_done_to(store: &Store) -> Option<Vec<String>> {
+    let index = Index::open(SHARD, &store.objects.get(&Index::key(SHARD))?.0).unwrap();
+    let needed = index.runs.iter().filter(|run| run.positions.end > store.checkpoint);
+    let lost = needed.map(|run| run.key(SHARD)).filter(|key| !store.objects.contains_key(key));
+    let trimmed = (index.positions().start > store.checkpoint).then(|| Index::key(SHARD));
+    Some(Vec::from_iter(lost.chain(trimmed))).filter(|it| !it.is_empty())
+}
+
 fn back_up(world: &World) -> Backup {
+    assert_eq!(harm_done_to(&world.store), None);
     Backup {
         store: world.store.clone(),
         disks: world.keepers.iter().map(|it| it.image.clone()).collect(),
@@ -155,15 +167,17 @@ fn run(seed: u64) {
     world.chaos = 0;
     world.servers.clear();
     world.run(100);
+    let harm = harm_done_to(&world.store);
+    assert!(goes_back || harm.is_none(), "{harm:?}");
     let is_repaired = matches!(world.repair(), Finding::Repaired { .. });
     assert!(goes_back || !is_repaired);
     let last = world.start_server();
     world.run(300);
     let server = &world.servers[&last];
-    // A swap or a trimming that was under way may have gone on in the older store. No repair mends that.
-    let lacks_a_run = matches!(&server.stopped, Some(Event::Damaged { key, why })
-        if key.starts_with("run/") || why.contains("trimmed"));
-    let may_wait = goes_back && (!is_repaired || lacks_a_run) || disaster == Disaster::TwoLostDisks;
+    let meets_that_harm = matches!((&server.stopped, &harm), (Some(Event::Damaged { key, .. }), Some(harm))
+        if harm.contains(key));
+    let may_wait =
+        goes_back && (!is_repaired || meets_that_harm) || disaster == Disaster::TwoLostDisks;
     assert!(server.is_serving || may_wait, "{:?} {:?}", server.stopped, server.log.status());
     if server.is_serving && !goes_back {
         let index = world.index();

@@ -64,6 +64,36 @@ fn needs(defence: Defence, story: fn()) {
 }
 
 #[test]
+fn a_spare_replaces_a_member_that_is_slow_and_never_late() {
+    let (mut world, server) = serving(4);
+    world.list(&[0, 1, 2, 3]);
+    let write_for_a_while = |world: &mut World| (0..300).for_each(|_| write(world, server));
+    write_for_a_while(&mut world);
+    let first = world.servers[&server].log.status();
+    assert_eq!((first.members, first.segments), ([0, 1, 2].map(name).into(), 1));
+    world.lags.insert(1, LIMITS.late - ROUND_TRIP_AND_SYNC - Duration::from_millis(1));
+    write_for_a_while(&mut world);
+    world.longest_wait = Duration::ZERO;
+    write_for_a_while(&mut world);
+    assert_eq!(world.longest_wait, ROUND_TRIP_AND_SYNC);
+    assert_eq!(world.servers[&server].log.status().segments, 2);
+}
+
+#[test]
+fn a_stall_of_all_disks_leaves_no_member_out() {
+    let (mut world, server) = serving(3);
+    world.stalled.extend(0..3);
+    assert!(world.append(server, 40));
+    world.run(3 * LIMITS.late.as_millis() as u64);
+    world.stalled.clear();
+    world.run(10);
+    world.longest_wait = Duration::ZERO;
+    (0..20).for_each(|_| write(&mut world, server));
+    let segments = world.servers[&server].log.status().segments;
+    assert_eq!((world.longest_wait, segments), (ROUND_TRIP_AND_SYNC, 1));
+}
+
+#[test]
 fn an_answer_takes_one_round_trip_and_one_sync_even_while_the_store_stalls() {
     let (mut world, server) = serving(3);
     world.frozen.insert(Node::Store);

@@ -38,7 +38,7 @@ pub struct Store {
     pub objects: BTreeMap<String, (Bytes, Version)>,
     /// These two stand for the claim.
     term: u64,
-    checkpoint: u64,
+    pub checkpoint: u64,
 }
 
 enum Packet {
@@ -69,6 +69,8 @@ pub struct World {
     pub cut: BTreeSet<(usize, usize)>,
     /// These disks finish no sync.
     pub stalled: BTreeSet<usize>,
+    /// These keepers' answers take so much longer.
+    pub lags: BTreeMap<usize, Duration>,
     /// The percentage of packets that are slow, and of messages that are lost, repeated or overtaken.
     pub chaos: u8,
     /// A server dies where it would carry on without most keepers.
@@ -99,6 +101,7 @@ impl World {
             frozen: BTreeSet::new(),
             cut: BTreeSet::new(),
             stalled: BTreeSet::new(),
+            lags: BTreeMap::new(),
             chaos: 0,
             forbids_unvouched_answers: false,
             packets: BTreeMap::new(),
@@ -264,8 +267,13 @@ impl World {
 
     fn send(&mut self, packet: Packet) {
         let delay = if self.rng.u8(..100) < self.chaos { self.rng.u64(..60) } else { 1 };
+        let lag = match &packet {
+            Packet::FromKeeper { keeper, .. } => self.lags.get(keeper).copied(),
+            _ => None,
+        };
+        let arrives = self.now + Duration::from_millis(delay) + lag.unwrap_or_default();
         self.sent += 1;
-        self.packets.insert((self.now + Duration::from_millis(delay), self.sent), packet);
+        self.packets.insert((arrives, self.sent), packet);
     }
 
     fn deliver(&mut self, packet: Packet) {

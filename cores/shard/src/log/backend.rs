@@ -20,6 +20,9 @@ use crate::state::Lsn;
 /// Appends to the store start no closer together than this. A fast store gains nothing from overlapping them.
 pub const SPACING_MIN: Duration = Duration::from_millis(1);
 
+/// So many appends to keepers are usually under way on a busy shard. Each costs its thread three system calls.
+const OVERLAP_WITH_KEEPERS: u32 = 8;
+
 pub enum Backend {
     Objects(Box<ObjectLog>, Closing),
     Replicated(Box<ReplicatedLog>, Opening),
@@ -69,9 +72,10 @@ impl Backend {
 
     /// Spread evenly over the time that one takes, each append carries a fair share.
     pub fn spacing(&self, append_time: Duration) -> Duration {
-        self.replicated()
-            .map_or(SPACING_MIN, ReplicatedLog::spacing)
-            .max(append_time / PIPELINE as u32)
+        match self {
+            Backend::Objects(..) => SPACING_MIN.max(append_time / PIPELINE as u32),
+            Backend::Replicated(..) => append_time / OVERLAP_WITH_KEEPERS,
+        }
     }
 
     /// Whether the next group is to be the last object. It has no edits.

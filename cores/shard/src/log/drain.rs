@@ -61,9 +61,6 @@ impl Drain {
     }
 
     pub fn committed(&mut self, group: Reached) {
-        if group.is_barrier {
-            self.need(group.lsn);
-        }
         self.ahead_of_barrier += usize::from(!group.is_barrier && self.barrier().is_none());
         self.groups.push_back(group);
     }

@@ -108,8 +108,8 @@ impl ReplicatedLog {
         self.core.window(now)
     }
 
-    pub fn spacing(&self) -> Duration {
-        self.core.spacing()
+    pub fn drain_time(&self) -> Duration {
+        self.core.drain_time()
     }
 
     pub fn holds_up_commits(&self, tag: Tag) -> bool {
