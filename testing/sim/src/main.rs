@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use baton_sim::campaign::Campaign;
 use baton_sim::workload;
-use baton_sim::world::simulate;
+use baton_sim::world::{simulate, world};
 use clap::Parser;
 
 /// Runs batonfs under simulated faults, and checks every answer.
@@ -55,12 +55,17 @@ struct Arguments {
     /// Raise the level step by step in mid-run, and check that no object holds more than its seal says.
     #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots"])]
     levels: bool,
-    /// Replicate the logs on keepers, which have faults of their own. The seeds take most other modes in turn.
+    /// Give every seed keepers, where otherwise most have them, and end some runs with only the store left.
+    /// The seeds take most other modes in turn.
     #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots", "levels"])]
     keepers: bool,
+    /// Give no seed keepers. It can be combined with any other mode.
+    #[arg(long, conflicts_with_all = ["keepers", "digest"])]
+    no_keepers: bool,
 }
 
 async fn workload(arguments: Arguments) {
+    world().shuns_keepers.set(arguments.no_keepers);
     let Arguments { unpacks, damage, gateways, squashed, slow_store, strained, .. } = arguments;
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
@@ -158,7 +163,8 @@ fn campaign(arguments: &Arguments) -> bool {
         } else {
             ""
         };
-        println!("To see why, run again with{flag} --trace {seed}");
+        let log = if arguments.no_keepers { " --no-keepers" } else { "" };
+        println!("To see why, run again with{flag}{log} --trace {seed}");
     }
     failed == 0
 }

@@ -74,7 +74,7 @@ impl Default for Settings {
         let Options { cached_facts, dirty_bytes, .. } = Options::default();
         Settings {
             servers: 3,
-            keepers: 0,
+            keepers: 3,
             ring_bytes: 256 << 10,
             leases: Leases::default(),
             limits: Limits::default(),

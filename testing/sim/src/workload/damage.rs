@@ -17,7 +17,7 @@ use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Id, Kind, Leases, Name, ShardId, codec};
 use futures::future::{join_all, join5};
 
-use super::{PATIENCE, STEPS_MAX, fair_weather, settings};
+use super::{PATIENCE, STEPS_MAX, fair_weather, settings, usual_keepers};
 use crate::audit;
 use crate::faults::Fault;
 use crate::history::{NEVER, Stamp};
@@ -59,7 +59,8 @@ pub async fn run() {
     world.store.weather.set(fair_weather());
     world.store.etags.set(world.dice.chance(0.3));
     let leases = Leases { read: secs(1), write: secs(6) };
-    let settings = Settings { leases, servers: 3, rumour: ms(100), mounts: 0.0, ..settings(false) };
+    let (rumour, keepers) = (ms(100), usual_keepers());
+    let settings = Settings { leases, servers: 3, keepers, rumour, mounts: 0.0, ..settings(false) };
     let cluster = Cluster::start(settings);
     within(PATIENCE, harm_and_check(&cluster)).await.unwrap_or_else(|| audit::hung(&cluster));
 }
@@ -203,6 +204,8 @@ impl Run {
             (("leaf/", "damage: leaves"), 5),
             (("data/i", "damage: blocks"), 3),
             (("log/", "damage: log records and fences"), 1),
+            (("run/", "damage: runs"), 1),
+            (("index/", "damage: indexes"), 1),
             (("snap/", "damage: checkpoints"), 1),
             (("shard/", "damage: claims"), 1),
         ]);

@@ -161,12 +161,32 @@ pub async fn run_with_keepers() {
     let mode = modes[seed as usize % modes.len()];
     // The audit would need gateways, or meet the mapped file that only a whole run empties.
     let is_abandoned = mode != Gateways && seed % 7 != 3 && dice.chance(0.2);
-    let keepers = dice.weighted(&[(3, 6), (4, 1), (5, 2)]);
+    let keepers = some_keepers();
     carry_out(Run { unpacks: seed % 4 >= 2 || mode == Trees, mode, keepers, is_abandoned }).await;
 }
 
 async fn run_with(unpacks: bool, mode: Mode) {
-    carry_out(Run { unpacks, mode, keepers: 0, is_abandoned: false }).await;
+    carry_out(Run { unpacks, mode, keepers: usual_keepers(), is_abandoned: false }).await;
+}
+
+fn some_keepers() -> usize {
+    world().dice.weighted(&[(3, 6), (4, 1), (5, 2)])
+}
+
+/// A third of the seeds never leave the first level, and a twelfth stop at the last that has no keepers.
+fn usual_keepers() -> usize {
+    let seed = world().seed;
+    let has_none = seed % 3 == 2 || seed / 3 % 8 == 7 || world().shuns_keepers.get();
+    if has_none { 0 } else { some_keepers() }
+}
+
+/// The same run, with no keepers whatever its seed.
+pub fn without_keepers(run: impl Future<Output = ()>) -> impl Future<Output = ()> {
+    let run = Box::pin(run);
+    async move {
+        world().shuns_keepers.set(true);
+        run.await;
+    }
 }
 
 struct Run {

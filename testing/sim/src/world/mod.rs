@@ -11,7 +11,7 @@ mod rules;
 mod store;
 mod trace;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::Future;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -29,6 +29,8 @@ pub use trace::{Counts, Trace};
 pub struct World {
     pub seed: u64,
     pub dice: Dice,
+    /// A random run keeps its logs as objects, whatever its seed.
+    pub shuns_keepers: Cell<bool>,
     pub net: Net,
     pub store: Store,
     pub rules: Rules,
@@ -101,6 +103,7 @@ pub fn simulate<T: 'static>(
     let world = Rc::new(World {
         seed,
         dice: Dice::new(seed),
+        shuns_keepers: Cell::default(),
         net: Net::default(),
         store: Store::default(),
         rules: Rules::default(),

@@ -42,8 +42,10 @@ pub struct Gate {
 
 impl Gate {
     pub fn hold(&self) -> Verdict {
-        self.reached.store(true, Ordering::Relaxed);
-        world().rules.stir();
+        // That wakes all that is held, which with thousands held would use up a run's steps.
+        if !self.reached.swap(true, Ordering::Relaxed) {
+            world().rules.stir();
+        }
         Verdict::Hold(self.clone())
     }
 

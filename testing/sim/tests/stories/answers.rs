@@ -2,7 +2,6 @@
 
 use baton_client::{Access, Error, RenameMode};
 use baton_protocol::message::{Reply, ToClient};
-use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, Outcome, Timestamp};
 use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
@@ -20,11 +19,10 @@ fn five_servers() -> Settings {
     Settings { servers: 5, ..Settings::default() }
 }
 
-/// Or the note of the end, which carries the same record.
 fn is_append_by(server: usize) -> impl Fn(Traffic) -> bool + Copy {
     move |traffic| {
-        matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
-            if by == Machine::Server(server) && (key.starts_with("log/1/") || key.starts_with("end/1")))
+        is_append_to(A, traffic)
+            && !matches!(traffic, Traffic::Store { by, .. } if by != Machine::Server(server))
     }
 }
 
@@ -65,7 +63,7 @@ async fn make(change: &str, client: &Actor, dir: Id) -> Result<(), Error> {
 }
 
 #[test]
-fn every_change_waits_for_the_store_and_then_outlives_its_client_and_all_servers() {
+fn every_change_waits_for_the_log_and_then_outlives_its_client_and_all_servers() {
     for change in CHANGES {
         tell_with(five_servers(), async move |stage| {
             let (client, appends) = (client(&stage).await, Gate::default());

@@ -53,10 +53,11 @@ fn at_every_step(
     victims: &[Option<ShardId>],
     story: impl AsyncFnOnce(Stage, Blow) + Clone + 'static,
 ) {
-    at_every_step_with(Settings { limits, ..Settings::default() }, victims, story);
+    at_every_step_on(Log::USUAL, Settings { limits, ..Settings::default() }, victims, story);
 }
 
-fn at_every_step_with(
+fn at_every_step_on(
+    logs: &[Log],
     settings: Settings,
     victims: &[Option<ShardId>],
     story: impl AsyncFnOnce(Stage, Blow) + Clone + 'static,
@@ -66,7 +67,9 @@ fn at_every_step_with(
             // An odd seed's audit reads everything from the store.
             let fell = [0, 1].map(|seed| {
                 let story = story.clone();
-                tell_once(seed, settings.clone(), async move |stage| {
+                // Neighbouring steps have the seeds on the other logs.
+                let log = logs[(seed + step) as usize % logs.len()];
+                tell_once(seed, log.settings(&settings), async move |stage| {
                     let blow = Blow { step, kills, victim, fell: Rc::default() };
                     story(stage, blow.clone()).await;
                     blow.fell.get()
@@ -213,9 +216,8 @@ fn a_successor_fails_at_every_step_of_a_takeover() {
 
 #[test]
 fn an_owner_fails_at_every_step_of_going_over_to_keepers() {
-    let settings =
-        Settings { limits: eager(), keepers: 3, upgraded_at: secs(6), ..Settings::default() };
-    at_every_step_with(settings, &[None], async |stage, blow| {
+    let settings = Settings { limits: eager(), upgraded_at: secs(6), ..Settings::default() };
+    at_every_step_on(&[Log::Keepers], settings, &[None], async |stage, blow| {
         // Each server hears of the level a second after the one before.
         sleep_until(secs(6 + stage.server_of(A) as u64)).await;
         let changing = async {

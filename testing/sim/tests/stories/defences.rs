@@ -11,10 +11,27 @@ use baton_shard::Limits;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, Settings};
-use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, secs, sleep, world};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, is_of_log, ms, secs, sleep, world};
 
 use crate::stage::*;
 use crate::traps;
+
+pub fn needs_on(
+    logs: &[Log],
+    settings: Settings,
+    defence: Defence,
+    symptom: &str,
+    story: impl AsyncFnOnce(Stage) + Clone + 'static,
+) {
+    tell_on(logs, settings.clone(), story.clone());
+    for log in logs {
+        let sabotaged = || run(0, false, log.settings(&settings), log.story(story.clone())).result;
+        let outcome = sabotage::without(defence, sabotaged);
+        let caught =
+            outcome.err().unwrap_or_else(|| panic!("the sabotage went unnoticed on {log:?}"));
+        assert!(caught.contains(symptom), "caught on {log:?}, but for another reason: {caught}");
+    }
+}
 
 pub fn needs_with(
     settings: Settings,
@@ -22,10 +39,7 @@ pub fn needs_with(
     symptom: &str,
     story: impl AsyncFnOnce(Stage) + Clone + 'static,
 ) {
-    tell_with(settings.clone(), story.clone());
-    let outcome = sabotage::without(defence, || run(0, false, settings, story).result);
-    let caught = outcome.expect_err("the sabotage went unnoticed");
-    assert!(caught.contains(symptom), "caught, but for another reason: {caught}");
+    needs_on(Log::USUAL, settings, defence, symptom, story);
 }
 
 pub fn needs(defence: Defence, symptom: &str, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
@@ -169,22 +183,29 @@ fn a_successor_waits_out_the_read_lease() {
 /// The log stalls for one owner alone, whose last append is long past when it is replaced.
 #[test]
 fn a_successor_also_waits_out_what_was_promised_by_reading_the_claim() {
-    needs(Defence::SuccessorWaitsFromItsClaim, "stale read", async |stage| {
-        let (reader, old, appends) = (stage.reader().await, stage.cluster.host(A), Gate::default());
-        let (machine, over) = (old.pid.machine(), stage.cluster.trouble(Victim::Store));
-        let _stalled = Rule::hold(&appends, move |traffic| {
-            matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
-                if by == machine && key.starts_with("log/"))
-        });
-        sleep(2 * READ_LEASE).await;
-        let cut = stage.cluster.isolate_client(&reader);
-        let dead = stage.cluster.kill_server(old.server);
-        stage.publish().await;
-        cut.lasting(secs(1)).await;
-        appends.open();
-        over();
-        dead.heal();
-    });
+    needs_on(
+        Log::IN_THE_STORE,
+        Settings::default(),
+        Defence::SuccessorWaitsFromItsClaim,
+        "stale read",
+        async |stage| {
+            let (reader, old, appends) =
+                (stage.reader().await, stage.cluster.host(A), Gate::default());
+            let (machine, over) = (old.pid.machine(), stage.cluster.trouble(Victim::Store));
+            let _stalled = Rule::hold(&appends, move |traffic| {
+                matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
+                if by == machine && is_of_log(key, None))
+            });
+            sleep(2 * READ_LEASE).await;
+            let cut = stage.cluster.isolate_client(&reader);
+            let dead = stage.cluster.kill_server(old.server);
+            stage.publish().await;
+            cut.lasting(secs(1)).await;
+            appends.open();
+            over();
+            dead.heal();
+        },
+    );
 }
 
 /// The owner is left with its reader just as the store gets quick, and appends no more. A checkpoint
@@ -210,7 +231,7 @@ fn a_successor_waits_out_a_lease_that_a_slow_store_has_extended() {
             slow.heal();
             let stalled = Rule::hold(&appends, move |traffic| {
                 matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
-                    if by == old && key.starts_with("log/"))
+                    if by == old && is_of_log(key, None))
             });
             sleep(ms(100)).await;
             let others = || cluster.servers().filter(|it| *it != old);
@@ -235,7 +256,7 @@ fn a_successor_waits_out_a_lease_that_a_slow_store_has_extended() {
         let limits = Limits { log_records, ..Limits::default() };
         let settings = Settings { limits, servers: 5, rumour: secs(15), ..Settings::default() };
         let defence = Defence::SuccessorWaitsOutExtensions;
-        needs_with(settings, defence, "stale read", story(last, successor_dies));
+        needs_on(&[Log::Objects], settings, defence, "stale read", story(last, successor_dies));
     }
 }
 
@@ -281,14 +302,21 @@ fn the_shard_itself_checks_the_granted_size() {
 
 #[test]
 fn the_fence_stops_a_deposed_owner() {
-    needs(Defence::Fence, "the deposed owner acknowledged", traps::wake_a_deposed_owner);
+    needs_on(
+        &[Log::Objects],
+        Settings::default(),
+        Defence::Fence,
+        "the deposed owner acknowledged",
+        traps::wake_a_deposed_owner,
+    );
 }
 
 #[test]
 fn the_fence_outlives_the_log_around_it() {
     let settings =
         Settings { limits: Limits { log_records: 4, ..Limits::default() }, ..Settings::default() };
-    needs_with(
+    needs_on(
+        &[Log::Objects],
         settings,
         Defence::FencesAreKept,
         "the deposed owner acknowledged",

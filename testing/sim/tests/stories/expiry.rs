@@ -342,7 +342,7 @@ fn an_evicted_client_that_is_alive_gives_its_lock_up_long_before_the_lease_ends(
 #[test]
 fn a_locks_next_holder_is_not_shown_the_state_before_a_change_that_the_store_has_yet_to_take() {
     for dies in [false, true] {
-        tell(async move |stage| {
+        tell_through_the_store(async move |stage| {
             let (shot, file, anchor) = (stage.shot, stage.file, stage.anchors[1]);
             let (old, lock) = worker(&stage).await;
             for text in ["doomed", "kept"] {
@@ -454,7 +454,7 @@ fn a_rename_between_shards_that_has_failed_is_not_taken_up_again_when_the_store_
 #[test]
 fn an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses() {
     for is_full in [false, true] {
-        tell(async move |stage| {
+        tell_through_the_store(async move |stage| {
             let ((old, lock), file, caller) = (worker(&stage).await, stage.file, Caller::default());
             old.stat(file).await.unwrap();
             let refusing = match is_full {
@@ -480,7 +480,7 @@ fn an_unlock_does_not_wait_for_a_killed_callers_change_that_the_store_refuses() 
 #[test]
 fn an_unlock_does_not_wait_for_a_killed_callers_change_that_has_met_a_move() {
     baton_known_bugs::expect_failure("H73", "the unlock took", || {
-        tell(async |stage| {
+        tell_through_the_store(async |stage| {
             let ((old, lock), file, caller) = (worker(&stage).await, stage.file, Caller::default());
             old.stat(file).await.unwrap();
             let gate = Gate::default();

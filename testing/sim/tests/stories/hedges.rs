@@ -33,14 +33,14 @@ fn syncs_go_on_while_the_first_three_names_of_every_block_are_stalled() {
 
 #[test]
 fn syncs_go_on_while_the_note_of_the_logs_end_and_its_first_spare_are_stalled() {
-    tell_with(Settings { hedges: true, ..Settings::default() }, async |stage| {
+    tell_on(&[Log::Objects], Settings { hedges: true, ..Settings::default() }, async |stage| {
         sync_beside(&stage, |key| key.starts_with("end/") && !key.ends_with(".2")).await;
     });
 }
 
 #[test]
 fn a_sync_does_not_wait_for_the_note_of_an_older_change() {
-    tell_with(Settings { hedges: true, ..Settings::default() }, async |stage| {
+    tell_on(&[Log::Objects], Settings { hedges: true, ..Settings::default() }, async |stage| {
         let (client, shot, gate) = (stage.cluster.client(), stage.shot, Gate::default());
         let file = client.create_open(shot, &name("frame")).await.unwrap();
         file.write(0..32).await.unwrap();

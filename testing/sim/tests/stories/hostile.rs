@@ -78,9 +78,8 @@ fn a_writer_that_is_in_doubt_because_another_shard_is_away_keeps_its_hold() {
         let other = writer.create_open(stage.anchors[2], &name("other")).await.unwrap();
         other.write(0..1).await.unwrap();
         file.write(0..1).await.unwrap();
-        let away = stage.cluster.hold("fault: one log stalled", Victim::Store, |it| {
-            matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/2/"))
-        });
+        let away =
+            stage.cluster.hold("fault: one log stalled", Victim::Store, |it| is_append_to(B, it));
         // Its flush is held up until its deadline has passed.
         let late = Rule::lose(sent_by(&writer, Some(A), is_flush));
         file.write(0..1000).await.unwrap();

@@ -10,12 +10,12 @@ use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::workload;
-use baton_sim::world::{Traffic, is_of_log, ms, now, secs, sleep, world};
+use baton_sim::world::{Room, Traffic, is_of_log, ms, now, secs, sleep, world};
 
 use crate::stage::*;
 
-fn with_keepers() -> Settings {
-    Settings { keepers: 3, ..Settings::default() }
+fn tell(story: impl AsyncFnOnce(Stage) + Clone + 'static) {
+    tell_on(&[Log::Keepers], Settings::default(), story);
 }
 
 fn stall_drains(stage: &Stage, shard: ShardId) -> Fault {
@@ -47,12 +47,12 @@ async fn kill_the_owner_of_undrained_records(stage: Stage) {
 
 #[test]
 fn no_change_waits_for_the_store_and_none_is_lost_with_its_server() {
-    tell_with(with_keepers(), kill_the_owner_of_undrained_records);
+    tell(kill_the_owner_of_undrained_records);
 }
 
 #[test]
 fn a_keeper_that_is_frozen_killed_or_stuck_on_its_disk_delays_no_call_for_long() {
-    tell_with(with_keepers(), async |stage| {
+    tell(async |stage| {
         let actor = stage.cluster.client();
         let [frozen, killed, stuck] = [0, 1, 2].map(|it| stage.cluster.keepers[it].clone());
         let pid = frozen.pid().unwrap();
@@ -72,8 +72,26 @@ fn a_keeper_that_is_frozen_killed_or_stuck_on_its_disk_delays_no_call_for_long()
 }
 
 #[test]
+fn a_store_that_refuses_drains_fails_changes_in_time_and_costs_none_that_was_answered() {
+    tell(async |stage| {
+        let (actor, mut made) = (stage.cluster.client(), 0);
+        let (full, since) = (stage.cluster.fill_store(Room::None), now());
+        while actor.create(stage.shot, &name(&format!("f{made}")), Kind::File).await.is_ok() {
+            made += 1;
+            sleep(ms(10)).await;
+        }
+        assert!(made > 0 && now() - since < READ_LEASE, "{made} in {:?}", now() - since);
+        assert_eq!(stage.operator.list(stage.shot).await.unwrap().len(), 1 + made);
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        full.heal();
+        assert_eq!(stage.operator.list(stage.shot).await.unwrap().len(), 1 + made);
+        killed.heal();
+    });
+}
+
+#[test]
 fn a_living_owner_carries_on_without_any_keeper() {
-    tell_with(with_keepers(), async |stage| {
+    tell(async |stage| {
         let actor = stage.cluster.client();
         drop(stage.cluster.trouble(Victim::Service));
         stage.cluster.keepers.iter().for_each(|it| it.cut_power());
@@ -87,18 +105,22 @@ fn a_living_owner_carries_on_without_any_keeper() {
 
 #[test]
 fn a_file_system_gains_keepers_without_a_takeover_or_a_long_wait() {
-    tell_with(Settings { upgraded_at: secs(8), ..with_keepers() }, async |stage| {
-        let (actor, host) = (stage.cluster.client(), stage.cluster.host(A));
-        assert_eq!(host.replication(), None);
-        assert!(create_for(&stage, &actor, secs(8)).await < ms(50));
-        assert_eq!((host.status().term, host.replication().unwrap().members.len()), (1, 3));
-    });
+    tell_on(
+        &[Log::Keepers],
+        Settings { upgraded_at: secs(8), ..Settings::default() },
+        async |stage| {
+            let (actor, host) = (stage.cluster.client(), stage.cluster.host(A));
+            assert_eq!(host.replication(), None);
+            assert!(create_for(&stage, &actor, secs(8)).await < ms(50));
+            assert_eq!((host.status().term, host.replication().unwrap().members.len()), (1, 3));
+        },
+    );
 }
 
 /// No process lives through it, and no server has a note.
 #[test]
 fn a_store_that_has_gone_back_is_not_served() {
-    tell_with(with_keepers(), async |stage| {
+    tell(async |stage| {
         let (cluster, store, older) = (&stage.cluster, &world().store, world().store.copy());
         stage.publish().await;
         sleep(ms(300)).await;
@@ -132,12 +154,13 @@ mod defences {
     use baton_sim::world::{simulate, within};
 
     use super::*;
-    use crate::defences::needs_with;
+    use crate::defences::needs_on;
 
     #[test]
     fn a_successor_fetches_what_only_keepers_have() {
-        needs_with(
-            with_keepers(),
+        needs_on(
+            &[Log::Keepers],
+            Settings::default(),
             Defence::SuccessorsClose,
             "",
             kill_the_owner_of_undrained_records,
@@ -150,7 +173,7 @@ mod defences {
         story: impl AsyncFnOnce(Stage) + Copy + 'static,
     ) {
         let run = move || {
-            let settings = Settings { inline_bytes: 0, ..with_keepers() };
+            let settings = Settings { inline_bytes: 0, ..Settings::default() };
             simulate(0, false, async move {
                 let stage = Stage::set(settings).await;
                 let (cluster, stall) = (stage.cluster.clone(), stall_drains(&stage, A));

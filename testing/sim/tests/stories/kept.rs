@@ -514,7 +514,7 @@ fn a_kept_write_back_is_not_passed_by_another_writer_of_the_file() {
 
 #[test]
 fn every_call_fails_in_time_once_the_store_has_no_room_for_the_log() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let (writer, file) = stage.writer();
         let (other, theirs) = stage.writer();
         let stamp = file.write(0..1).await.unwrap();

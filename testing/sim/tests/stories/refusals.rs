@@ -7,17 +7,17 @@ use baton_client::{Access, Caller, Client, Error, RenameMode};
 use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
-use baton_protocol::{Id, Kind, Timestamp};
+use baton_protocol::{Id, Kind, ShardId, Timestamp};
 use baton_shard::Input;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{
-    Gate, Machine, Refusing, Room, Rule, Traffic, ms, secs, sleep, within, world,
+    Gate, Machine, Refusing, Room, Rule, Traffic, is_of_log, ms, secs, sleep, within, world,
 };
 use futures::future::join_all;
 
-use crate::defences::needs_with;
+use crate::defences::needs_on;
 use crate::stage::*;
 
 async fn failure_of<T>(call: impl Future<Output = Result<T, Error>>) -> Error {
@@ -26,7 +26,7 @@ async fn failure_of<T>(call: impl Future<Output = Result<T, Error>>) -> Error {
 
 #[test]
 fn a_sync_fails_while_the_log_is_refused_and_later_succeeds_with_all_its_data() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let (_writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
         let refusing = stage.cluster.make_store_refuse(Refusing::Writes);
@@ -48,7 +48,7 @@ fn a_sync_fails_while_the_log_is_refused_and_later_succeeds_with_all_its_data() 
 
 #[test]
 fn changes_fail_for_good_or_wait_if_they_are_in_a_record_that_may_yet_be_stored() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let client = stage.bystander().await;
         client.lookup(stage.shot, &name("file")).await.unwrap();
         let create = async |text: String| client.create(stage.shot, &name(&text), Kind::File).await;
@@ -82,7 +82,7 @@ fn changes_fail_for_good_or_wait_if_they_are_in_a_record_that_may_yet_be_stored(
 
 #[test]
 fn the_late_answer_to_a_withdrawn_write_fails_no_call_that_began_after_the_refusal() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let ((writer, file), (_other, rival)) = (stage.writer(), stage.writer());
         for it in [&file, &rival, &file] {
             it.write(0..1).await.unwrap();
@@ -103,7 +103,7 @@ fn the_late_answer_to_a_withdrawn_write_fails_no_call_that_began_after_the_refus
 
 #[test]
 fn reads_fail_while_everything_is_refused() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let refusing = stage.cluster.make_store_refuse(Refusing::Everything);
         sleep(READ_LEASE).await;
         assert!(matches!(failure_of(stage.operator.stat(stage.file)).await, Error::Store(_)));
@@ -156,10 +156,10 @@ fn reads_go_on_past_changes_that_are_not_stored() {
     });
 }
 
-fn is_append_of(shard: &'static str) -> impl Fn(Traffic) -> bool {
+fn is_append_of(shard: ShardId) -> impl Fn(Traffic) -> bool {
     move |traffic| {
         matches!(traffic, Traffic::Stored { op: StoreOp::Put { key, body, .. }, .. }
-            if key.starts_with(shard) && body.len() > HEARTBEAT_BYTES)
+            if is_of_log(key, Some(shard)) && body.len() > HEARTBEAT_BYTES)
     }
 }
 
@@ -169,11 +169,11 @@ const HEARTBEAT_BYTES: usize = 26;
 fn a_subtree_is_read_wherever_the_store_has_stopped_its_move() {
     // The export is refused, or the import is, or the bundle comes only when the importer knows that.
     for (is_exported, delay) in [(false, ms(0)), (true, ms(0)), (true, ms(2600))] {
-        tell(async move |stage| {
+        tell_through_the_store(async move |stage| {
             let (reader, newcomer) = (stage.reader().await, stage.cluster.client());
             stage.operator.utimens(stage.file, Timestamp(1)).await.unwrap();
             let (shot, stored, bundle) = (stage.shot, Gate::default(), Gate::default());
-            let export = is_exported.then(|| Rule::hold(&stored, is_append_of("log/1/")));
+            let export = is_exported.then(|| Rule::hold(&stored, is_append_of(A)));
             let mut full = (!is_exported).then(|| stage.cluster.fill_store(Room::None));
             drop(stage.operator.spawn(async move |it| it.client.move_dir(shot, B).await));
             if is_exported {
@@ -241,7 +241,7 @@ fn so_does_one_whose_directory_the_store_has_stopped_in_a_move() {
 
 #[test]
 fn a_writer_whose_flush_has_met_a_stopped_move_is_not_taken_for_silent() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let (writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
         let stamp = file.write(0..1).await.unwrap();
@@ -249,7 +249,7 @@ fn a_writer_whose_flush_has_met_a_stopped_move_is_not_taken_for_silent() {
         let redirects =
             Tally::of(sent_to(&writer, None, |it| matches!(it, ToClient::Redirect { .. })));
         let export = stage.cluster.hold("fault: one log stalled", Victim::Store, move |traffic| {
-            matches!(traffic, Traffic::Store { op, .. } if op.key().starts_with("log/1/"))
+            matches!(traffic, Traffic::Store { op, .. } if is_of_log(op.key(), Some(A)))
                 && !cluster.host(A).status().subtrees.contains(&stage.shot)
         });
         stage.cluster.wish(stage.shot, B);
@@ -271,7 +271,7 @@ fn a_writer_whose_flush_has_met_a_stopped_move_is_not_taken_for_silent() {
 
 #[test]
 fn names_that_exist_are_found_beside_a_create_that_the_store_refuses() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let maker = stage.cluster.client();
         let dir = maker.create(stage.shot, &name("frames"), Kind::Directory).await.unwrap().id;
         maker
@@ -315,7 +315,7 @@ fn a_shard_that_was_resigning_reads_on() {
 
 #[test]
 fn a_refusal_is_believed_as_soon_as_it_has_lasted_half_a_read_lease() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let (_writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
         let full = stage.cluster.fill_store(Room::None);
@@ -339,7 +339,7 @@ fn a_refusal_that_is_known_is_not_waited_for_again() {
     // A write of one cell travels in its flush, and so meets only the log's refusal.
     for (refusing, cells) in [(Refusing::Blocks, 40), (Refusing::Writes, 40), (Refusing::Writes, 1)]
     {
-        tell(async move |stage| {
+        tell_through_the_store(async move |stage| {
             let (writer, file) = stage.writer();
             let other = writer.create_open(stage.shot, &name("other")).await.unwrap();
             file.write(0..cells).await.and(other.write(0..cells).await).unwrap();
@@ -393,7 +393,7 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
     let stops = [A, B].into_iter().flat_map(|it| (0..4).map(move |n| (it, n)));
     for ((shard, appends), goes_back) in stops.flat_map(|it| [(it, false), (it, true)]) {
         let was_caught = was_caught.clone();
-        tell(async move |stage| {
+        tell_through_the_store(async move |stage| {
             let (shot, there, reader) = (stage.shot, stage.anchors[2], stage.cluster.client());
             let (open, other) = (reader.open(stage.file, Access::Read), name("other"));
             for dir in [shot, there] {
@@ -407,7 +407,7 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
             }
             sleep(2 * READ_LEASE).await;
             let (seen, gate) = (Cell::new(0), Gate::default());
-            let is_append = is_append_of(if shard == A { "log/1/" } else { "log/2/" });
+            let is_append = is_append_of(shard);
             let last = Rule::hold(&gate, move |it| {
                 is_append(it) && seen.replace(seen.get() + 1) + 1 == appends
             });
@@ -452,47 +452,53 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
 #[test]
 fn the_stored_state_is_not_shown_once_a_successor_may_show_more() {
     let settings = Settings { rumour: secs(60), ..Settings::default() };
-    needs_with(settings, Defence::StoredReadsConfirmTheClaim, "went back", async |stage| {
-        let (reader, old) = (stage.bystander().await, Machine::Server(stage.server_of(A)));
-        let full = stage.cluster.fill_store(Room::None);
-        let maker = &stage.operator;
-        unless_undecided(maker, maker.create(stage.shot, &name("new"), Kind::File))
-            .await
-            .unwrap_err();
-        let appends = Rc::new(RefCell::new(Vec::new()));
-        let (record, gate) = (appends.clone(), Gate::default());
-        let recorder = Rule::watch(move |traffic| match traffic {
-            Traffic::Store { op, .. } if op.key().starts_with("log/1/") => {
-                record.borrow_mut().push(op.clone());
-            }
-            _ => {}
-        });
-        sleep(READ_LEASE / 2).await;
-        drop(recorder);
-        assert_eq!(reader.list(stage.shot).await.unwrap().len(), 1);
+    needs_on(
+        Log::IN_THE_STORE,
+        settings,
+        Defence::StoredReadsConfirmTheClaim,
+        "went back",
+        async |stage| {
+            let (reader, old) = (stage.bystander().await, Machine::Server(stage.server_of(A)));
+            let full = stage.cluster.fill_store(Room::None);
+            let maker = &stage.operator;
+            unless_undecided(maker, maker.create(stage.shot, &name("new"), Kind::File))
+                .await
+                .unwrap_err();
+            let appends = Rc::new(RefCell::new(Vec::new()));
+            let (record, gate) = (appends.clone(), Gate::default());
+            let recorder = Rule::watch(move |traffic| match traffic {
+                Traffic::Store { op, .. } if is_of_log(op.key(), Some(A)) => {
+                    record.borrow_mut().push(op.clone());
+                }
+                _ => {}
+            });
+            sleep(READ_LEASE / 2).await;
+            drop(recorder);
+            assert_eq!(reader.list(stage.shot).await.unwrap().len(), 1);
 
-        let deaf =
-            Rule::hold(&gate, move |it| matches!(it, Traffic::Store { by, .. } if by == old));
-        let ways = both_ways(old, stage.cluster.servers().filter(|other| *other != old));
-        let cut = stage.cluster.cut("fault: server cut from peers", Victim::Service, ways);
-        full.heal();
-        appends.take().iter().for_each(|append| drop(world().store.apply(old, append)));
-        stage.cluster.start_rival(A, stage.server_of(B));
-        sleep(ms(200)).await;
-        assert!(stage.cluster.hosts(A).iter().any(|it| it.status().serving));
-        if let Some(Ok(names)) = within(READ_LEASE, reader.list(stage.shot)).await {
-            assert_eq!(names.len(), 2, "the directory went back");
-        }
-        drop(deaf);
-        gate.open();
-        cut.heal();
-        stage.cluster.break_client_links(&reader, anything);
-    });
+            let deaf =
+                Rule::hold(&gate, move |it| matches!(it, Traffic::Store { by, .. } if by == old));
+            let ways = both_ways(old, stage.cluster.servers().filter(|other| *other != old));
+            let cut = stage.cluster.cut("fault: server cut from peers", Victim::Service, ways);
+            full.heal();
+            appends.take().iter().for_each(|append| drop(world().store.apply(old, append)));
+            stage.cluster.start_rival(A, stage.server_of(B));
+            sleep(ms(200)).await;
+            assert!(stage.cluster.hosts(A).iter().any(|it| it.status().serving));
+            if let Some(Ok(names)) = within(READ_LEASE, reader.list(stage.shot)).await {
+                assert_eq!(names.len(), 2, "the directory went back");
+            }
+            drop(deaf);
+            gate.open();
+            cut.heal();
+            stage.cluster.break_client_links(&reader, anything);
+        },
+    );
 }
 
 #[test]
 fn a_read_whose_reply_waits_for_the_log_when_that_is_refused_is_answered_from_the_stored_state() {
-    tell(async |stage| {
+    tell_through_the_store(async |stage| {
         let (writer, reader) = (stage.bystander().await, stage.cluster.client());
         reader.stat(stage.file).await.unwrap();
         let refusing = stage.cluster.make_store_refuse(Refusing::Log(A));
@@ -512,7 +518,7 @@ fn a_read_whose_reply_waits_for_the_log_when_that_is_refused_is_answered_from_th
             let slow = stage.cluster.hold(
                 "slow appends",
                 Victim::Store,
-                |it| matches!(it, Traffic::Store { op, .. } if op.key().starts_with("log/")),
+                |it| matches!(it, Traffic::Store { op, .. } if is_of_log(op.key(), None)),
             );
             sleep(ms(1500)).await;
             hold.open();

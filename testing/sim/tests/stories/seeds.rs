@@ -88,7 +88,7 @@ fn show_by_seed<F>(bug: &str, symptom: &str, seed: u64, run: impl FnOnce() -> F)
 where
     F: Future<Output = ()> + 'static,
 {
-    let result = simulate(seed, false, run()).result;
+    let result = simulate(seed, false, workload::without_keepers(run())).result;
     baton_known_bugs::allow_failure(bug, symptom, || result.unwrap());
 }
 
@@ -99,12 +99,14 @@ fn a_client_over_its_allowance_soon_stores_its_many_files() {
 
 #[test]
 fn the_move_of_a_directory_that_goes_straight_back_ends() {
-    simulate(10_034_209, false, workload::run_through_gateways()).result.unwrap();
+    simulate(10_034_209, false, workload::without_keepers(workload::run_through_gateways()))
+        .result
+        .unwrap();
 }
 
 #[test]
 fn a_removed_directory_is_not_taken_for_a_damaged_one() {
-    simulate(10_035_748, false, workload::run(false)).result.unwrap();
+    simulate(10_035_748, false, workload::without_keepers(workload::run(false))).result.unwrap();
 }
 
 #[test]

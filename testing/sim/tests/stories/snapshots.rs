@@ -204,7 +204,7 @@ mod needs {
     use baton_protocol::sabotage::Defence::*;
 
     use super::*;
-    use crate::defences::{needs, needs_with};
+    use crate::defences::{needs, needs_on, needs_with};
 
     #[test]
     fn a_snapshot_has_what_was_closed_and_never_synced() {
@@ -234,7 +234,13 @@ mod needs {
 
     #[test]
     fn nothing_is_pruned_before_the_store_has_the_deletion() {
-        needs(DeletionsWaitForTheStore, "cannot be read", a_deletion_that_is_lost_costs_nothing);
+        needs_on(
+            Log::IN_THE_STORE,
+            Settings::default(),
+            DeletionsWaitForTheStore,
+            "cannot be read",
+            a_deletion_that_is_lost_costs_nothing,
+        );
     }
 }
 

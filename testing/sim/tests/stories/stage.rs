@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use baton_client::Access;
 use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Op, ShardId};
 use baton_shard::Limits;
 use baton_sim::audit;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Cluster, Opened, Settings, name};
-use baton_sim::world::{Ending, Rule, Traffic, ms, now, secs, simulate, sleep, within};
+use baton_sim::world::{Ending, Rule, Traffic, is_of_log, ms, now, secs, simulate, sleep, within};
 use futures::future::join_all;
 
 pub const ROOT: ShardId = ShardId(0);
@@ -65,8 +66,53 @@ pub fn tell_once<T: 'static>(
     })
 }
 
+/// What commits a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Log {
+    Keepers,
+    /// One of three keepers is away, so each commit is a drain.
+    Drains,
+    Objects,
+}
+
+impl Log {
+    pub const USUAL: &[Log] = &[Log::Keepers, Log::Objects];
+    /// For a story in which the store must be able to hold up or refuse the very next commit.
+    pub const IN_THE_STORE: &[Log] = &[Log::Drains, Log::Objects];
+
+    pub fn settings(self, settings: &Settings) -> Settings {
+        let keepers = if self == Log::Objects { 0 } else { settings.keepers };
+        Settings { keepers, ..settings.clone() }
+    }
+
+    pub fn story<S: AsyncFnOnce(Stage) + Clone + 'static>(
+        self,
+        story: S,
+    ) -> impl AsyncFnOnce(Stage) + Clone + 'static {
+        async move |stage: Stage| {
+            if self == Log::Drains {
+                stage.cluster.keepers[2].cut_power();
+                sleep(READ_LEASE / 4).await;
+            }
+            story(stage).await;
+        }
+    }
+}
+
+pub fn tell_on(logs: &[Log], settings: Settings, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
+    for log in logs {
+        println!("on {log:?}");
+        (0..SEEDS)
+            .for_each(|seed| tell_once(seed, log.settings(&settings), log.story(story.clone())));
+    }
+}
+
 pub fn tell_with(settings: Settings, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
-    (0..SEEDS).for_each(|seed| tell_once(seed, settings.clone(), story.clone()));
+    tell_on(Log::USUAL, settings, story);
+}
+
+pub fn tell_through_the_store(story: impl AsyncFnOnce(Stage) + Clone + 'static) {
+    tell_on(Log::IN_THE_STORE, Settings::default(), story);
 }
 
 pub fn tell(story: impl AsyncFnOnce(Stage) + Clone + 'static) {
@@ -204,6 +250,18 @@ pub fn sent_by(
     move |traffic| {
         matches!(traffic, Traffic::Up { client, shard, message }
             if client == number && to.is_none_or(|to| to == shard) && kind(message))
+    }
+}
+
+/// Whatever the shard sends that could commit a record.
+pub fn is_append_to(shard: ShardId, traffic: Traffic) -> bool {
+    match traffic {
+        Traffic::Keeper { from, .. } => from == shard,
+        Traffic::Store { op: StoreOp::Put { key, .. }, .. } => {
+            // The note of the end carries the same record.
+            is_of_log(key, Some(shard)) || key.starts_with(&format!("end/{shard}"))
+        }
+        _ => false,
     }
 }
 

@@ -13,7 +13,8 @@ use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
 use baton_sim::world::{
-    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
+    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Verdict, is_of_log, ms, secs, sleep, within,
+    world,
 };
 use futures::future::join_all;
 
@@ -94,7 +95,7 @@ fn a_store_that_is_slow_to_delete_does_not_lengthen_the_replay() {
         let gate = Rc::new(RefCell::new(Gate::default()));
         let held = gate.clone();
         let slow = Rule::new(move |traffic| match traffic {
-            Traffic::Store { op: StoreOp::Delete { key }, .. } if key.starts_with("log/") => {
+            Traffic::Store { op: StoreOp::Delete { key }, .. } if is_of_log(key, None) => {
                 held.borrow().hold()
             }
             _ => Verdict::Pass,

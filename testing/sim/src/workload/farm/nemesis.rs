@@ -154,7 +154,10 @@ fn is_delicate(effect: &Effect) -> bool {
         Effect::Report(event) => {
             !matches!(event, Event::SlowReader { .. } | Event::StoreFailed { .. })
         }
-        Effect::Store { op: StoreOp::Put { key, .. }, .. } => !key.starts_with("log/"),
+        Effect::Store { op: StoreOp::Put { key, .. }, .. } => {
+            // Every heartbeat is drained.
+            !key.starts_with("log/") && (!key.starts_with("index/") || world().dice.chance(0.02))
+        }
         Effect::Store { op, .. } => matches!(op, StoreOp::Delete { .. }),
         Effect::Peer { .. } => world().dice.chance(0.3),
         Effect::Send { .. } | Effect::Keeper { .. } | Effect::Close(_) | Effect::Stop(_) => {

@@ -71,8 +71,8 @@ const STEPS: [&str; 8] = [
 ];
 
 /// Returns the 99th percentile of `fsync`, the longest, and the longest pause.
-fn flush_move(twist: Twist) -> [Duration; 3] {
-    tell_once(0, Settings::default(), async move |stage| {
+fn flush_move(log: Log, twist: Twist) -> [Duration; 3] {
+    tell_once(0, log.settings(&Settings::default()), async move |stage| {
         let clients: Vec<Actor> = (0..2000).map(|_| stage.cluster.client()).collect();
         let (waits, until, shot) = (Waits::default(), now() + secs(12), stage.shot);
         let programs = clients.iter().map(|client| {
@@ -133,7 +133,7 @@ fn flush_move(twist: Twist) -> [Duration; 3] {
         }
         let figures = [waits.percentile(99), waits.percentile(100), longest_pause(&stage)];
         println!(
-            "flush-move, {twist:?}: {} syncs; p99, longest, pause: {figures:.1?}",
+            "flush-move on {log:?}, {twist:?}: {} syncs; p99, longest, pause: {figures:.1?}",
             waits.count()
         );
         figures
@@ -147,7 +147,7 @@ fn kill_at(stage: &Stage, victim: ShardId, step: &'static str) {
             Effect::Peer { message, .. } => message.kind(),
             Effect::Report(Event::Imported { .. }) => "importing",
             Effect::Report(Event::Moved { .. }) => "moved",
-            Effect::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/") => {
+            Effect::Keeper { .. } => {
                 match (running.id, running.status().subtrees.contains(&shot)) {
                     (A, false) => "logging the export",
                     (B, true) => "logging the import",
@@ -180,16 +180,19 @@ fn kill_during_move(stage: &Stage, round: usize) {
 
 #[test]
 fn flush_move_2000_clients_and_half_of_them_sync() {
-    let [still, ..] = flush_move(Twist::NoMoves);
-    for twist in [Twist::Plain, Twist::NoticesDropped, Twist::SomeFrozen] {
-        let [p99, longest, pause] = flush_move(twist);
+    // Keepers make a sync quicker, and a move still waits for the store. So that sets the bound for both logs.
+    let [still, ..] = flush_move(Log::Objects, Twist::NoMoves);
+    let on_keepers =
+        [Twist::Plain, Twist::NoticesDropped, Twist::SomeFrozen].map(|it| (Log::Keepers, it));
+    for (log, twist) in [(Log::Objects, Twist::Plain)].into_iter().chain(on_keepers) {
+        let [p99, longest, pause] = flush_move(log, twist);
         assert!(p99 <= 2 * still && longest < ms(100) && pause < ms(100), "{twist:?}");
     }
 }
 
 #[test]
 fn flush_move_while_the_exporter_or_the_importer_is_killed() {
-    let [_, longest, _] = flush_move(Twist::ServersKilled);
+    let [_, longest, _] = flush_move(Log::Keepers, Twist::ServersKilled);
     assert!(longest < 2 * READ_LEASE + secs(2));
 }
 
@@ -197,7 +200,7 @@ fn flush_move_while_the_exporter_or_the_importer_is_killed() {
 #[ignore = "a minute of CPU; scripts/campaign runs it"]
 fn flush_move_while_either_side_is_killed_at_each_step() {
     for (victim, step) in STEPS.into_iter().flat_map(|step| [(A, step), (B, step)]) {
-        let [_, longest, _] = flush_move(Twist::Killed(victim, step));
+        let [_, longest, _] = flush_move(Log::Keepers, Twist::Killed(victim, step));
         assert!(longest < READ_LEASE + secs(2), "{victim} at {step}");
     }
 }

@@ -111,7 +111,7 @@ impl Storm {
             subtrees: self.total(|status| status.subtrees.len() as u64),
             capabilities: self.total(|status| status.capabilities),
             checkpoint_bytes: store.list("snap/").iter().map(|(_, bytes)| *bytes as u64).sum(),
-            log_records: store.list("log/").len() as u64,
+            log_records: (store.list("log/").len() + store.list("run/").len()) as u64,
         }
     }
 }

@@ -7,7 +7,7 @@ use baton_sim::audit;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, Settings, name};
-use baton_sim::world::{Gate, Room, Rule, Traffic, ms, secs, sleep, within, world};
+use baton_sim::world::{Gate, Room, Rule, Traffic, is_of_log, ms, secs, sleep, within, world};
 use futures::future::join_all;
 
 use crate::stage::*;
@@ -29,7 +29,7 @@ pub async fn wake_a_deposed_owner(stage: Stage) {
     );
     let _append = Rule::hold(
         &append,
-        move |traffic| matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } } if by == machine && key.starts_with("log/")),
+        move |traffic| matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } } if by == machine && is_of_log(key, None)),
     );
     within(ms(50), rogue.ask(change)).await;
     append.reached().await;
@@ -50,12 +50,15 @@ pub async fn wake_a_deposed_owner(stage: Stage) {
 fn trap_19_trimming_reopens_a_fenced_position_of_the_log() {
     let settings =
         Settings { limits: Limits { log_records: 4, ..Limits::default() }, ..Settings::default() };
-    tell_with(settings, async |stage| {
+    tell_on(Log::IN_THE_STORE, settings, async |stage| {
         wake_a_deposed_owner(stage.clone()).await;
         assert!(
             stage.cluster.count_events(|event| matches!(event, Event::Checkpointed { .. })) > 0
         );
-        assert!(world().store.list("log/1/").len() < 20, "the log was trimmed");
+        assert!(
+            ["log/1/", "run/1/"].iter().all(|it| world().store.list(it).len() < 20),
+            "the log was trimmed"
+        );
     });
 }
 
