@@ -1,8 +1,94 @@
 # Where does the night's time go at full size?
 
 ## The questions
-1. No build without witnesses, and none with keepers, has run with 4,300 clients and 24 servers. What do tasks wait for there, which machines are full, and why are the last ones last?
+1. No build without witnesses, and none with keepers, had run with 4,300 clients and 24 servers. What do tasks wait for there, which machines are full, and why are the last ones last?
    One machine is full at [a seventh of the steady rate](full-size.md), so it cannot say.
-2. Do keepers keep every answer through real cuts of power? One machine cannot drop what has not been synced.
+2. Does each large change to overload, reads and keepers show at that size? The first run's collapse needs all 4,300 clients.
 
-A dozen small machines first rehearse the steps that reach the machines, so that the large cluster never waits for a mended script.
+A dozen small machines first rehearsed the steps that reach the machines. [Cuts of power](power-cuts.md) had a small cluster of their own.
+
+## How it is measured
+`scripts/farm sample` notes each machine's counters every second, `baton bench --tasks` what each task waited for, and `scripts/farm watch` the servers' own histograms. `scripts/farm-table` joins them.
+
+- *Computing* is user and system time, less *sending*, which is interrupts and the tunnel that carries these machines' packets. *On disk* is `iowait`, *waiting* is idle, and *stolen* is what the host took.
+  Linux counts a wait for a mount's pages as `iowait` too. The kernel's workers for the tunnel count as computing.
+- A machine has finished a phase when the last of its tasks that were due in it has ended. A task thinks for 0.95 s.
+- The servers' histograms have two buckets to each doubling, so their figures may be 41% too high.
+
+| Machines | Cores each | |
+|---|--:|---|
+| 24 | 6 | Servers |
+| 56 | 4, or 6 with a keeper | A daemon of RADOS each, with three replicas. Seven also have a keeper |
+| 48 | 3 | Gateways |
+| 64 | 4 | 4,047 library clients, each with its own dialer, connections and 96 MiB of cache |
+| 4 | 8 | 253 real mounts |
+| 1 | 4 | The monitor |
+
+They are virtual, with TLS and default options. Their processors differ by up to a factor of two, and speeds vary between runs.
+
+## The limit
+We measured 55 pairs of machines at once. The best round trip of the median pair took **1.9 ms,** its typical one 3.5 and its slowest 1% 14. One stream carried 122 MB/s, and **300** at best. A sync took **0.3 ms.**
+The limit takes the figures in bold, and a client that guesses perfectly and computes in no time.
+
+| A task must wait for | Round trips | ms |
+|---|--:|--:|
+| Five creates and a rename, each on to the keepers and synced there | 12 | 24.6 |
+| An `fsync`: 128 KiB through a gateway to the store and its replicas, then a commit | 5 | 11.4 |
+| Its shot's names, and then their data | 2 | 3.8 |
+| The 1.6 MB that it reads | | 5.3 |
+| **In all** | 19 | **45** |
+
+A wave of 3,500 tasks a second reads at most 5.6 GB/s, or 117 MB/s from each gateway, so no link need be full. Tasks come on a timetable, so a phase can end 1.0 s after its last task is due.
+
+## The first table
+At 34b06e97, which is release 0.3.0 with keepers, before any of the changes below. It cost 184 core-hours. **200 million files** were really created, and no answer was wrong.
+
+    night --dial-early --clients 4300 --tasks-per-second 700 --seconds 60 --warm-up 40 --client-cache-mib 96 --patience 45
+
+| | The limit | **The main job,** 700 tasks a second | 200 a second | 8 clients, 6 a second |
+|---|---|---|---|---|
+| A task's wait: p50; p99, ms | 45 | **64,225; 102,760** | 1,180; 11,403 | 122; 311 |
+| The mounts' | | 69,206; 122,159 | 2,277; 7,209 | |
+| The last task ended, s after the last was due | 1.0 | 91, and **55,746 tasks or audits never did** | 17.5, and 169 never did | 1.0 |
+| Takeovers, with no fault | 0 | 190 | 2 | 0 |
+| Machines done: half; 90%; last, s. The cold start (6 s) | 7.0 | 29; 44; 118 | 8.0; 9.4; 20.9 | |
+| Steady (10 s) | 11.0 | 94; 105; 148 | 12.5; 14.1; 31.5 | |
+| The first wave (5 s) | 6.0 | 93; 110; 141 | 8.2; 9.4; 29.0 | |
+| Steady (25 s) | 26.0 | 88; 105; 135 | 26.6; 27.4; 39.7 | |
+| The second wave (5 s) | 6.0 | 53; 65; 111 | 8.8; 11.9; 31.2 | |
+| A task's steps: p50; p90; longest, ms. Software | 0 | 17,327; 52,768; 120,753 | 142; 762; 18,397 | 2.7; 26; 85 |
+| Scene and textures | 9 | 14,698; 43,380; 115,134 and 233; 1,901; 30,003 | 153; 856; 5,928 and 222; 875; 15,009 | 8.7; 30; 160 and 1.6; 28; 124 |
+| Output | 36 | 876; 10,170; 117,767 | 334; 2,115; 13,491 | 88; 167; 307 |
+| Single calls: p50; p99, ms. A lookup that no cache answers | 1.9 | 3.9; 16,515 | 5.0; 434 | 4.1; 39 |
+| Such a read | 1.9 | 6.5; 3,195 | 11.6; 389 | 6.1; 46 |
+| A create | 4.1 | 36; 1,507 | 26; 1,081 | 7.1; 52 |
+| An `fsync` | 11.4 | 77; 1,163 | 81; 844 | 35; 112 |
+| In the servers, in the first wave: an append; a keeper's sync | 2.2; 0.3 | 8.2; 93 and 0.5; 4.1 | 11.6; 66 and 1.0; 12 | |
+| What the best 90% waited for, mean ms: lookups; reads; creates and rename; `fsync`; other writes; a late start | | 36,773; 2,475; 1,273; 127; 1,632; 2,691 | 275; 500; 374; 108; 51; 1 | 10; 19; 56; 38; 2; 1 |
+| Up to the first wave's 90%: computing; sending; on disk; waiting; stolen, %. Servers | | 25; 16; 0; 39; 20 | 12; 8; 0; 63; 17 | |
+| Keepers' machines | | 12; 7; 5; 59; 16 | 16; 9; 5; 38; 31 | |
+| The rest of the store | | 10; 6; 1; 67; 16 | 13; 8; 2; 55; 22 | |
+| Gateways | | 8; 9; 0; 70; 13 | 15; 16; 0; 46; 23 | |
+| Library clients | | 21; 12; 0; 53; 14 | 23; 11; 0; 52; 14 | |
+| Mounts | | 37; 8; 41; 0; 14 | 30; 5; 17; 13; 34 | |
+| Why the last 1% were last | | Waiting for others: all were on the mounts' machines, mostly in lookups | Slower machines: all were on two of clients, of which the hosts took 55% | Creates |
+
+An unfinished task counts in the first row with its wait until the deadline, and is missing from the phases and steps.
+
+**The main job collapsed, in H226,** within its first 15 s. Every server then took 2,100 new connections a second, for two minutes, and logged 69,000 abandoned handshakes in all. The threads that shake hands used twice as much as the shards'.
+The earlier runs had hidden this: up to 1,000 of their clients shared one dialer.
+
+**Below the collapse, machines mostly waited, and tasks mostly waited for data that they had not asked for.**
+- Gateways sent 12 to 27 MB for each task outside the waves, which asks for 1.6. They sent 3.2 to 5.1 GB/s whatever the rate of tasks. We take it that guesses fill them up to the line at which they say that they are crowded.
+  A client remembers a crowd for half a second, and starts a task every 20.
+- A keeper's sync took 0.5 to 1 ms, but an append 6 to 12: it waits for the slowest of three unsteady links. The limit of 40 ms ended 7 to 24 segments a second.
+- In the second wave the shot's thread was 82% busy, a task's creates took 950 ms, and connections to *every* server rose from 80 a second to 420.
+
+**The fill** took 187 s. Its 3,000 CPU-seconds on the servers would be 21 s of their 144 cores, but each has one thread for it. Half of the streams were done at 97 s, and 90% at 125. A call of 100 files took 222 ms, and the slowest 1% 995.
+Servers were computing for 14% of the time, sending for 5, waiting for 65, and had 16 stolen. The last three were the three of which the hosts took most, 45 to 50%, against 1 to 2% of the first two. Nothing moved their work, since the balancer was off.
+
+**Cold lookups** ran at 82,000 requests a second, of which half loaded a page, with one shard full. Faults of fresh pages were 15% of the shards' time.
+
+### What went wrong in the run
+- The first fill began before the servers did, and was started again. The night's own files were made during the second's last seconds.
+- `scripts/ceph-bundle` failed for want of a program that nothing uses any more, and `scripts/farm check` did not tell the check where `baton` is.
