@@ -110,6 +110,20 @@ impl LocalCeph {
         self.rados_url(name)
     }
 
+    /// Returns once no daemon has any of it left. A daemon serves a pool until it hears the news.
+    pub fn delete_pool(&self, name: &str) {
+        let pools = self.tool("ceph", &["osd", "lspools"]);
+        let id = pools.lines().find_map(|line| line.strip_suffix(&format!(" {name}"))).unwrap();
+        let group = format!("\"pg\": \"{id}.");
+        let is_held =
+            || self.tool("ceph", &["tell", "osd.*", "dump_pgstate_history"]).contains(&group);
+        assert!(is_held(), "no daemon lists the pool {name}");
+        self.tool("ceph", &["osd", "pool", "delete", name, name, "--yes-i-really-really-mean-it"]);
+        while is_held() {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    }
+
     /// Returns its URL.
     pub fn new_bucket(&self, name: &str) -> String {
         assert!(self.put("baton:local", name, 0), "cannot make the bucket {name}");

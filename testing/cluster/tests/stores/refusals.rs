@@ -212,8 +212,7 @@ fn a_deleted_pool_is_a_refusal_and_not_a_missing_block() {
     let data = CEPH.new_pool("deleted");
     let cluster = on(&format!("{},data={data}", CEPH.rados_url("metadata/deleted"))).start();
     publish(&cluster.mount(0).join("plate"), &noise(1, 2 * MIB)).unwrap();
-    let sure = "--yes-i-really-really-mean-it";
-    CEPH.tool("ceph", &["osd", "pool", "delete", "deleted", "deleted", sure]);
+    CEPH.delete_pool("deleted");
     assert_eq!(errno(fs::read(cluster.mount(1).join("plate"))), libc::EIO);
     await_problem(&cluster, Kind::StoreRefuses);
     assert!(cluster.baton(&["status"]).contains("the pool has been deleted"));
