@@ -14,6 +14,7 @@ use super::strike::{Reach, Strike, Way};
 pub enum Target {
     Servers,
     Gateways,
+    Keepers,
     Client,
     Programs,
     Store,
@@ -55,6 +56,15 @@ const fn on_library(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fau
 
 const fn on_gateways(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
     Fault { name, target: Target::Gateways, possible: |options| options.gateways > 0, cause }
+}
+
+const fn on_keepers(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
+    Fault { name, target: Target::Keepers, possible: |options| options.keepers > 0, cause }
+}
+
+/// A takeover may wait while most keepers are away, so these come alone.
+const fn on_all_keepers(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
+    Fault { target: Target::Everything, ..on_keepers(name, cause) }
 }
 
 pub const FAULTS: &[Fault] = {
@@ -139,6 +149,23 @@ pub const FAULTS: &[Fault] = {
         Fault {
             possible: |options| options.gateways > 0 && options.store == store::Kind::Rados,
             ..on_gateways("gateway-from-store", |s| s.cut_gateway(Reach::Store, Way::Both))
+        },
+        on_keepers("keeper-power-cut", |s| s.cut_keepers_power(&s.a_keeper(), "")),
+        on_keepers("keeper-empty-disk", |s| s.cut_keepers_power(&s.a_keeper(), "rm -r kept")),
+        on_keepers("keeper-old-disk", |s| s.age_keepers_disk()),
+        on_keepers("keeper-damaged-disk", |s| {
+            let damage = "find kept -type f -size +1M -exec dd if=/dev/urandom of={} bs=64K seek=1 count=4 conv=notrunc ';'";
+            s.cut_keepers_power(&s.a_keeper(), damage)
+        }),
+        on_keepers("keeper-stalled-disk", |s| s.stall_keepers_disk()),
+        on_keepers("pause-keeper", |s| s.pause_keepers(&s.a_keeper())),
+        on_keepers("isolate-keeper", |s| s.cut_keeper(Way::Both)),
+        on_keepers("mute-keeper", |s| s.cut_keeper(Way::Out)),
+        on_all_keepers("all-keepers-power-cut", |s| s.cut_keepers_power(&s.every_keeper(), "")),
+        on_all_keepers("pause-all-keepers", |s| s.pause_keepers(&s.every_keeper())),
+        Fault {
+            target: Servers,
+            ..on_keepers("server-from-keepers", |s| s.cut_servers(1, Reach::Keepers, Way::Both))
         },
         on_directory(fault("refusing-store", Store, |s| s.refuse_writes())),
         Fault { target: Programs, ..on_mount("starve-programs", |s| s.starve_programs()) },

@@ -34,6 +34,7 @@ pub struct Cluster<'a> {
     pub notes: Writer,
     pub servers: Vec<Host>,
     pub gateways: Vec<Host>,
+    pub keepers: Vec<Host>,
     pub seats: Vec<Host>,
     operator: Host,
     pub dir: PathBuf,
@@ -61,6 +62,7 @@ impl<'a> Cluster<'a> {
             notes: Writer::open(&dir.join("history"), "faults", false)?,
             servers: hosts("server", options.servers, 10)?,
             gateways: hosts("gateway", options.gateways, 70)?,
+            keepers: hosts("keeper", options.keepers, 60)?,
             seats: hosts("seat", usize::from(options.mounts + options.libraries), 100)?,
             operator: Host::plug_in("operator".into(), 2)?,
             dir,
@@ -73,10 +75,13 @@ impl<'a> Cluster<'a> {
             store_switched: 0.into(),
         };
         fs::create_dir_all(cluster.dir.join("log"))?;
-        shell(&format!(
-            "mkdir '{0}'; mount --bind --make-shared '{0}' '{0}'",
-            cluster.dir.join("mnt").display()
-        ))?;
+        // Mounts there come and go in containers too, whose copies would keep a disk in use.
+        for folder in ["mnt", "keepers"] {
+            shell(&format!(
+                "mkdir '{0}'; mount --bind --make-shared '{0}' '{0}'",
+                cluster.dir.join(folder).display()
+            ))?;
+        }
         for host in cluster.hosts() {
             fs::create_dir_all(cluster.disk(host))?;
             cluster.set_clock(host, 0)?;
@@ -92,10 +97,10 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = &Host> {
-        self.servers.iter().chain(&self.seats).chain(&self.gateways)
+        self.servers.iter().chain(&self.seats).chain(&self.gateways).chain(&self.keepers)
     }
 
-    fn credential(&self, host: &Host) -> PathBuf {
+    pub fn credential(&self, host: &Host) -> PathBuf {
         self.dir.join(format!("{}.pem", host.name))
     }
 
@@ -304,12 +309,14 @@ impl<'a> Cluster<'a> {
         self.gateways.iter().try_for_each(|gateway| self.start_gateway(gateway))
     }
 
+    pub fn status(&self) -> Option<serde_json::Value> {
+        serde_json::from_str(&self.baton(Duration::from_secs(5), &["status", "--json"]).ok()?).ok()
+    }
+
     /// It waits for the gateways too, since a mount that finds none keeps to the store for good.
     pub fn await_servers(&self) -> Result<()> {
         wait_for("every server and gateway to be up", || {
-            let status = self.baton(Duration::from_secs(5), &["status", "--json"]).ok();
-            let status =
-                status.and_then(|text| serde_json::from_str::<serde_json::Value>(&text).ok());
+            let status = self.status();
             let up = |kind: &str| {
                 let all = status.as_ref().and_then(|status| status[kind].as_array());
                 all.into_iter().flatten().filter(|one| one["up"] == true).count()

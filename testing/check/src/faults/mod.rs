@@ -3,8 +3,10 @@
 mod catalogue;
 mod clients;
 mod cluster;
+mod disk;
 mod extremes;
 mod gateways;
+mod keepers;
 mod lab;
 mod snapshots;
 mod store;
@@ -71,6 +73,9 @@ pub struct Options {
     servers: usize,
     #[arg(long, default_value_t = 2)]
     gateways: usize,
+    /// With none, the file system stays at the last level without them
+    #[arg(long, default_value_t = 3)]
+    keepers: usize,
     /// They take turns at being ordinary, in a pid namespace, `sync_close` with `direct`, and ordinary again
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,
@@ -141,11 +146,13 @@ pub fn round(options: &Options, dir: &Path, seed: u64, length: Duration) -> Resu
     });
     cluster.kill_all();
     cluster.store.remove()?;
+    cluster.on_disks(&cluster.keepers, |disk| disk.remove())?;
     Ok(cluster.history())
 }
 
 fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -> Result<()> {
     let mut seats = 0..cluster.seats.len() as Seat;
+    cluster.add_keepers()?;
     cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
     cluster.start_gateways()?;
     cluster.await_servers()?;

@@ -7,6 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::disk::Ext4;
 use super::lab::{HUB, output, shell, wait_for};
 
 pub const OSDS: [&str; 4] = ["osd.0", "osd.1", "osd.2", "osd.3"];
@@ -31,12 +32,7 @@ impl Store {
         std::fs::create_dir_all(&dir)?;
         let store = Store { kind, data_apart, dir };
         match kind {
-            Kind::Directory => store.run(
-                "truncate -s 8G disk
-                 mkfs.ext4 -q -m 0 -i 8192 -J size=64 -E lazy_journal_init=1 disk
-                 mkdir ext4
-                 mount -o loop,noinit_itable disk ext4",
-            )?,
+            Kind::Directory => Ext4(&store.dir).make("8G")?,
             Kind::Rados => {
                 store.ceph_local(&["up", &OSDS.len().to_string()])?;
                 store.ceph_local(&["pool", "baton"])?;
@@ -93,11 +89,11 @@ impl Store {
         ))
     }
 
-    /// The numbers of a shard's log records.
+    /// The numbers of a shard's log records, each in an object of its own or in a run.
     pub fn log(&self, shard: u64) -> Result<BTreeSet<u64>> {
         let names = shell(&match self.kind {
             Kind::Directory => {
-                format!("cd '{}/ext4/store'; find log -type f || true", self.dir.display())
+                format!("cd '{}/ext4/store'; find log run -type f || true", self.dir.display())
             }
             // Records are keys of objects. One that has gone since the listing was trimmed; any
             // other failure must not pass for that.
@@ -108,7 +104,8 @@ impl Store {
                    keys=$(rados --object-locator log/{shard} listomapkeys $object 2>&1) ||
                      echo "$keys" | grep -q 'No such file'
                    echo "$keys" | grep -v 'No such file' || true
-                 done"#,
+                 done
+                 echo "$objects" | cut -f 1 | grep ^run/ || true"#,
                 self.ceph_conf().display()
             ),
         })?;
@@ -116,7 +113,14 @@ impl Store {
         let number = |name: &str| {
             u64::from_str_radix(name.strip_prefix(&folder)?.trim_end_matches('+'), 16).ok()
         };
-        Ok(names.split_whitespace().filter_map(number).collect())
+        let runs = format!("run/{shard}/");
+        let run = |name: &str| {
+            let mut parts = name.strip_prefix(&runs)?.split('.');
+            let mut bound = || u64::from_str_radix(parts.next()?, 16).ok();
+            Some(bound()?..bound()?)
+        };
+        let in_runs = names.split_whitespace().filter_map(run).flatten();
+        Ok(names.split_whitespace().filter_map(number).chain(in_runs).collect())
     }
 
     /// The blocks of file data, as the store itself lists them. Any object under `data/` counts, but
@@ -162,9 +166,7 @@ impl Store {
     /// While stalled, no write finishes.
     pub fn stall(&self, stalled: bool) -> Result<()> {
         match self.kind {
-            Kind::Directory => {
-                self.run(if stalled { "fsfreeze -f ext4" } else { "fsfreeze -u ext4" })
-            }
+            Kind::Directory => Ext4(&self.dir).freeze(stalled),
             Kind::Rados => {
                 let signal = if stalled { Signal::STOP } else { Signal::CONT };
                 OSDS.iter().try_for_each(|osd| self.signal(osd, signal))
@@ -206,7 +208,7 @@ impl Store {
     /// From this instant nothing more reaches the disk, not even the journal's open transaction.
     pub fn cut_power(&self) -> Result<()> {
         match self.kind {
-            Kind::Directory => self.run("xfs_io -x -c shutdown ext4"),
+            Kind::Directory => Ext4(&self.dir).cut_power(),
             Kind::Rados => OSDS
                 .iter()
                 .chain([&MONITOR])
@@ -216,10 +218,7 @@ impl Store {
 
     pub fn restore_power(&self) -> Result<()> {
         match self.kind {
-            Kind::Directory => self.run(
-                "timeout 60 sh -c 'until umount ext4; do sleep 0.1; done'
-                 mount -o loop,noinit_itable disk ext4",
-            ),
+            Kind::Directory => Ext4(&self.dir).restore_power(),
             Kind::Rados => {
                 [MONITOR].iter().chain(&OSDS).try_for_each(|daemon| self.start_daemon(daemon))?;
                 self.settle()
@@ -230,7 +229,7 @@ impl Store {
     /// Stops it, and gives its space back.
     pub fn remove(&self) -> Result<()> {
         match self.kind {
-            Kind::Directory => self.run("umount --lazy ext4; rm disk"),
+            Kind::Directory => Ext4(&self.dir).remove(),
             Kind::Rados => self.ceph_local(&["down"]).and_then(|()| self.run("rm -rf osd.* mon.a")),
         }
     }

@@ -24,6 +24,7 @@ pub enum Way {
 pub enum Reach {
     Servers,
     Store,
+    Keepers,
     All,
 }
 
@@ -254,6 +255,7 @@ impl<'a> Strike<'a> {
         let others: Vec<_> = match reach {
             Reach::Servers => self.cluster.servers.iter().collect(),
             Reach::Store => vec![&hub],
+            Reach::Keepers => self.cluster.keepers.iter().collect(),
             Reach::All => self.cluster.hosts().chain([&hub]).collect(),
         };
         self.cut(victims, &others, way, self.past_takeover())
@@ -412,13 +414,13 @@ impl<'a> Strike<'a> {
         })
     }
 
-    /// Every connection to every server and gateway ends at once, with whatever was in it, three times.
+    /// Every connection to every server, gateway and keeper ends at once, with whatever was in it, three times.
     pub fn reset_connections(&self) -> Result<()> {
         let ours = |end| format!("( {end} >= :{FIRST_PORT} and {end} < :{} )", FIRST_PORT + 500);
         let filter = format!("{} or {}", ours("sport"), ours("dport"));
         self.noted(Effect::Takeover, "every server", || {
             for _ in 0..3 {
-                for host in self.cluster.servers.iter().chain(&self.cluster.gateways) {
+                for host in self.cluster.hosts().filter(|it| !self.cluster.seats.contains(it)) {
                     output(host.command().args(["ss", "-tK", "state", "established", &filter]))?;
                 }
                 wait(Duration::from_millis(1500))?;
@@ -451,20 +453,24 @@ impl<'a> Strike<'a> {
         })
     }
 
-    /// Everything dies at once, and the store keeps only what it had synced.
+    /// Everything dies at once, and the store and the keepers keep only what they had synced.
     pub fn cut_power_then(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         let cluster = self.cluster;
         self.noted(Effect::Outage, "everything", || {
             cluster.note_all_killed(self.kind);
             cluster.store_switched.fetch_add(1, Ordering::Relaxed);
+            cluster.on_disks(&cluster.keepers, |disk| disk.cut_power())?;
             cluster.store.cut_power()?;
             cluster.kill_all();
             cluster.store.restore_power()?;
+            cluster.on_disks(&cluster.keepers, |disk| disk.restore_power())?;
+            cluster.start_keepers()?;
             cluster.store_switched.fetch_add(1, Ordering::Relaxed);
             cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
             cluster.start_gateways()?;
             cluster.await_servers()
         })?;
+        cluster.await_keepers()?;
         meanwhile()
     }
 
