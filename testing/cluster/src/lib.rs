@@ -115,10 +115,13 @@ impl Builder {
                 None => self = self.option("--mount-options", &list),
             }
         }
-        if !self.options.iter().any(|it| it.starts_with("--keepers=")) {
-            self = self.option("--keepers", "0");
-        }
         let cluster = self.prepare();
+        // On a disk that all tests share, syncs are so late that commits would go through the store.
+        if rustix::process::geteuid().is_root() {
+            let mut mount = Command::new("mount");
+            mount.args(["--mkdir", "-t", "tmpfs", "none"]).arg(cluster.dir.join("keepers"));
+            assert!(mount.status().unwrap().success());
+        }
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
         let options = sizes.iter().chain(&self.options).map(String::as_str);
         if let Err(complaint) = cluster.up_with(options) {
@@ -128,7 +131,7 @@ impl Builder {
     }
 }
 
-/// Its processes are called `server-0`, `server-1`, ..., `gateway-0`, ..., `mount-0`, ...
+/// Its processes are called `server-0`, `server-1`, ..., `keeper-0`, ..., `gateway-0`, ..., `mount-0`, ...
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
@@ -136,7 +139,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Three servers, two mounts and the default leases, unless told otherwise.
+    /// Three servers, three keepers, two mounts and the default leases, unless told otherwise.
     pub fn builder() -> Builder {
         let time_limit = Duration::from_secs(180);
         Builder { servers: 3, mounts: 2, options: Vec::new(), environment: Vec::new(), time_limit }

@@ -5,11 +5,13 @@ use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use baton_keeper::index::{Index, Run};
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::codec::{encode, unseal_bytes};
-use baton_protocol::{Entry, Ino, Inode};
+use baton_protocol::{Entry, Ino, Inode, Level};
 use baton_store::{Condition, Store, StoreOp, StoreReply};
 use baton_testing::{Cluster, eventually, refusal, syncfs};
+use bytes::Bytes;
 use futures::TryStreamExt;
 use serde_json::Value;
 
@@ -86,22 +88,41 @@ async fn objects(store: &dyn Store, prefix: &str) -> Vec<(String, Vec<u8>)> {
     objects
 }
 
-async fn put(store: &dyn Store, key: String, body: impl Into<bytes::Bytes>) {
+async fn put(store: &dyn Store, key: String, body: impl Into<Bytes>) {
     store.execute(StoreOp::Put { key, body: body.into(), when: Condition::Always }).await.unwrap();
 }
 
 /// Changes a record wherever it is, in pages and in the log, as a bug in a server would have.
 async fn forge(store: &dyn Store, true_record: Vec<u8>, forgery: Vec<u8>) {
     assert_eq!(true_record.len(), forgery.len());
-    let mut forged = 0;
+    let (mut forged, level) = (0, Level::FIRST);
+    let mut alter = |key: &str, object: &[u8]| -> Bytes {
+        let mut payload = unseal_bytes(key, object).unwrap().to_vec();
+        while let Some(at) = payload.windows(forgery.len()).position(|is| is == true_record) {
+            payload[at..at + forgery.len()].copy_from_slice(&forgery);
+            forged += 1;
+        }
+        level.seal_bytes(key, payload)
+    };
+    let record = |shard, position: u64| format!("log/{shard}/{position:016x}");
     for prefix in baton_shard::PREFIXES {
         for (key, object) in objects(store, prefix).await {
-            let mut payload = unseal_bytes(&key, &object).unwrap().to_vec();
-            while let Some(at) = payload.windows(forgery.len()).position(|is| is == true_record) {
-                payload[at..at + forgery.len()].copy_from_slice(&forgery);
-                forged += 1;
-            }
-            put(store, key.clone(), baton_protocol::Level::FIRST.seal_bytes(&key, payload)).await;
+            let altered = if let Some(shard) = Index::shard_of_key(&key) {
+                let mut index = Index::open(shard, &object).unwrap();
+                let tail = (index.tail_start()..).zip(&index.tail);
+                index.tail = tail.map(|(at, it)| alter(&record(shard, at), it)).collect();
+                index.seal(shard, level)
+            } else if let Some((shard, run)) = Run::of_key(&key) {
+                let records = run.positions.clone().zip(run.open(shard, &object).unwrap());
+                run.seal(
+                    shard,
+                    level,
+                    records.map(|(at, it)| alter(&record(shard, at), &it)).collect(),
+                )
+            } else {
+                alter(&key, &object)
+            };
+            put(store, key, altered).await;
         }
     }
     assert!(forged > 0);
@@ -207,7 +228,8 @@ async fn a_log_restored_from_before_a_move_leaves_two_owners_and_is_caught() {
     cluster.down();
     let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
     let first_shard = async || {
-        let parts = ["log/0/", "snap/0/", "shard/0", "end/0"].map(|prefix| objects(store, prefix));
+        let parts = ["index/0", "run/0/", "log/0/", "snap/0/", "shard/0", "end/0"];
+        let parts = parts.map(|prefix| objects(store, prefix));
         futures::future::join_all(parts).await.concat()
     };
     let backup = first_shard().await;

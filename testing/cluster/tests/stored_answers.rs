@@ -1,4 +1,4 @@
-//! No answer about a name or an attribute leaves before the store has it, whatever options are given.
+//! No answer about a name or an attribute leaves before the keepers or the store have it, whatever options are given.
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -34,6 +34,15 @@ impl Drop for Stalled {
 
 #[test]
 fn no_change_is_answered_while_the_store_is_out_of_reach() {
+    no_change_is_answered_unless_it_is_stored(0);
+}
+
+#[test]
+fn no_change_is_answered_while_the_store_and_one_keeper_are_out_of_reach() {
+    no_change_is_answered_unless_it_is_stored(3);
+}
+
+fn no_change_is_answered_unless_it_is_stored(keepers: usize) {
     type Change = fn(&Path, &File) -> io::Result<()>;
     let changes: [(&str, Change); 9] = [
         ("create", |dir, _| File::create_new(dir.join("new")).map(drop)),
@@ -46,15 +55,18 @@ fn no_change_is_answered_while_the_store_is_out_of_reach() {
         ("chmod", |_, file| file.set_permissions(Permissions::from_mode(0o600))),
         ("utimens", |_, file| file.set_modified(UNIX_EPOCH)),
     ];
-    let builder = Cluster::builder().mounts(1).option("--witnesses", "on");
+    let builder = Cluster::builder().mounts(1).keepers(keepers).option("--witnesses", "on");
     let cluster = builder.option("--mount-options", "buffer_names").start();
+    if keepers > 0 {
+        cluster.pause("keeper-0");
+    }
     for (call, change) in changes {
         let dir = cluster.mount(0).join(call);
         fs::create_dir_all(dir.join("take")).unwrap();
         let file = File::create_new(dir.join("file")).unwrap();
         thread::scope(|scope| {
             // The note of the log's end carries the records that are being appended.
-            let stalled = ["log/0", "end"].map(|folder| Stalled::of(&cluster, folder));
+            let stalled = ["log/0", "end", "index"].map(|folder| Stalled::of(&cluster, folder));
             let changing = scope.spawn(|| change(&dir, &file));
             thread::sleep(Duration::from_millis(200));
             let was_answered = changing.is_finished();

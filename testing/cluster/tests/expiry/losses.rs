@@ -382,7 +382,8 @@ fn another_mount_is_shown_no_size_but_can_remove_what_is_kept() {
 #[test]
 fn a_truncate_that_would_change_nothing_fails_too_while_the_log_is_refused() {
     let (_turn, disk) = (turn(), Disk::new(96));
-    let builder = Cluster::builder().mounts(1);
+    // Keepers would take the lock's record.
+    let builder = Cluster::builder().mounts(1).keepers(0);
     let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
     let file = read_write(&cluster.mount(0).join("frame"));
     file.sync_all().unwrap();

@@ -229,8 +229,8 @@ fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
         ["server-0", "server-1", "mount-0"].map(|it| health(it).0) == [200; 3]
     });
 
-    // A file where the logs' directory was fails every append.
-    let (logs, aside) = (cluster.dir().join("store/log"), cluster.dir().join("aside"));
+    // A file where the directory of the logs' indexes was fails every drain.
+    let (logs, aside) = (cluster.dir().join("store/index"), cluster.dir().join("aside"));
     cluster.pause("server-0");
     cluster.pause("server-1");
     assert_eq!(health("mount-0"), (503, "the root's server does not answer\n".into()));

@@ -206,10 +206,10 @@ fn a_disk_that_somebody_else_fills_to_the_last_byte_costs_only_time() {
 struct Halves(tempfile::TempDir);
 
 impl Halves {
-    fn start() -> (Cluster, Halves) {
+    fn start(keepers: usize) -> (Cluster, Halves) {
         let dir = tempfile::tempdir().unwrap();
         let url = format!("{0}/metadata,data={0}/data", dir.path().display());
-        (on(&url).start(), Halves(dir))
+        (on(&url).keepers(keepers).start(), Halves(dir))
     }
 
     fn without<T>(&self, half: &str, meanwhile: impl FnOnce() -> T) -> T {
@@ -223,7 +223,7 @@ impl Halves {
 
 #[test]
 fn a_data_store_that_is_away_for_many_leases_costs_only_time() {
-    let (cluster, store) = Halves::start();
+    let (cluster, store) = Halves::start(3);
     let (old, new) = (noise(1, MIB), noise(2, MIB));
     publish(&cluster.mount(0).join("texture"), &old).unwrap();
     let mut file = File::create(cluster.mount(0).join("plate")).unwrap();
@@ -248,7 +248,7 @@ fn a_data_store_that_is_away_for_many_leases_costs_only_time() {
 
 #[test]
 fn a_metadata_store_that_is_away_for_longer_than_the_leases_costs_only_time() {
-    let (cluster, store) = Halves::start();
+    let (cluster, store) = Halves::start(0);
     let mut file = File::create(cluster.mount(0).join("plate")).unwrap();
     file.write_all(b"one").unwrap();
     file.sync_all().unwrap();
@@ -259,6 +259,25 @@ fn a_metadata_store_that_is_away_for_longer_than_the_leases_costs_only_time() {
         assert!(!writer.is_finished(), "an fsync ended without a store: {:?}", writer.join());
         writer
     });
+    writer.join().unwrap().unwrap();
+    assert_holds(&cluster.mount(1).join("plate"), b"one two");
+}
+
+#[test]
+fn what_keepers_confirm_while_the_metadata_store_is_away_outlives_every_server() {
+    let (cluster, store) = Halves::start(3);
+    let mut file = File::create(cluster.mount(0).join("plate")).unwrap();
+    file.write_all(b"one").unwrap();
+    file.sync_all().unwrap();
+
+    // It waits if a late keeper sends it through the store.
+    let writer = store.without("metadata", || {
+        let writer = thread::spawn(move || file.write_all(b" two").and_then(|()| file.sync_all()));
+        thread::sleep(WRITE_LEASE * 2);
+        ["server-0", "server-1", "server-2"].iter().for_each(|server| cluster.kill(server));
+        writer
+    });
+    cluster.up();
     writer.join().unwrap().unwrap();
     assert_holds(&cluster.mount(1).join("plate"), b"one two");
 }
@@ -344,7 +363,8 @@ fn a_damaged_page_is_an_error_until_it_is_mended_and_other_directories_work() {
 
 #[test]
 fn a_damaged_log_record_is_never_skipped_and_its_shard_serves_once_it_is_mended() {
-    let cluster = Cluster::start();
+    // With keepers no record is an object of its own.
+    let cluster = Cluster::builder().keepers(0).start();
     fs::create_dir(cluster.mount(0).join("shot")).unwrap();
     cluster.move_to("/shot", "server-1");
     publish(&cluster.mount(0).join("shot/frame"), b"pixels to look for").unwrap();
@@ -357,8 +377,11 @@ fn a_damaged_log_record_is_never_skipped_and_its_shard_serves_once_it_is_mended(
     let reader = thread::spawn(move || fs::read(frame));
     eventually("a successor reports it", || logs(&cluster).contains(&damage.key));
     publish(&cluster.mount(0).join("elsewhere"), b"other shards carry on").unwrap();
-    assert!(!reader.is_finished(), "answered from a damaged log: {:?}", reader.join());
+    // It waits a few seconds for a repair.
+    assert_eq!(errno(reader.join().unwrap()), libc::EIO);
 
     damage.flip();
-    assert_eq!(reader.join().unwrap().unwrap(), b"pixels to look for");
+    let frame = cluster.mount(1).join("shot/frame");
+    eventually("the shard serves again", || fs::read(&frame).is_ok());
+    assert_holds(&frame, b"pixels to look for");
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -26,45 +26,51 @@ enum Machine {
 }
 use Machine::{Other, Production};
 
-enum Stores {
+struct Stores {
+    kind: Kind,
+    keepers: usize,
+}
+
+enum Kind {
     Directories(tempfile::TempDir),
     Rados([LocalCeph; 2]),
 }
 
 impl Stores {
-    fn directories() -> Stores {
+    fn directories(keepers: usize) -> Stores {
         let dir = tempfile::tempdir().unwrap();
         ["0", "1", "afar"].iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
-        Stores::Directories(dir)
+        Stores { kind: Kind::Directories(dir), keepers }
     }
 
     fn rados() -> Stores {
-        Stores::Rados([LocalCeph::with_one_daemon(), LocalCeph::with_one_daemon()])
+        let cephs = [LocalCeph::with_one_daemon(), LocalCeph::with_one_daemon()];
+        Stores { kind: Kind::Rados(cephs), keepers: 3 }
     }
 
     /// Its meaning depends on the machine.
     fn place(&self, name: &str) -> String {
-        match self {
-            Stores::Directories(dir) => format!("{}/0/{name}", dir.path().display()),
-            Stores::Rados(_) => format!("rados://blocks/{name}"),
+        match &self.kind {
+            Kind::Directories(dir) => format!("{}/0/{name}", dir.path().display()),
+            Kind::Rados(_) => format!("rados://blocks/{name}"),
         }
     }
 
     /// It means the same to the test as to production.
     fn exactly(&self, machine: Machine, name: &str) -> String {
-        match self {
-            Stores::Directories(dir) => {
+        match &self.kind {
+            Kind::Directories(dir) => {
                 format!("{}/{}/{name}", dir.path().display(), machine as u8)
             }
-            Stores::Rados(cephs) => cephs[machine as usize].rados_url(&format!("blocks/{name}")),
+            Kind::Rados(cephs) => cephs[machine as usize].rados_url(&format!("blocks/{name}")),
         }
     }
 
     /// How the other machine reaches a place of production's.
     fn remote(&self, name: &str) -> String {
-        match self {
-            Stores::Directories(dir) => format!("{}/afar/{name}", dir.path().display()),
-            Stores::Rados(_) => self.exactly(Production, name),
+        match &self.kind {
+            Kind::Directories(dir) => format!("{}/afar/{name}", dir.path().display()),
+            Kind::Rados(_) => self.exactly(Production, name),
         }
     }
 
@@ -73,21 +79,20 @@ impl Stores {
     }
 
     fn builder(&self, url: &str) -> Builder {
-        let builder = on(url).servers(2).mounts(1).time_limit(Duration::from_secs(400));
-        match self {
-            Stores::Directories(_) => builder,
-            Stores::Rados(cephs) => builder.env("CEPH_CONF", &cephs[0].conf()),
+        let builder =
+            on(url).keepers(self.keepers).servers(2).mounts(1).time_limit(Duration::from_secs(400));
+        match &self.kind {
+            Kind::Directories(_) => builder,
+            Kind::Rados(cephs) => builder.env("CEPH_CONF", &cephs[0].conf()),
         }
     }
 
     fn baton(&self, machine: Machine, arguments: &[&str]) -> Command {
         let mut command = Command::new(binary());
-        match (self, machine) {
-            (Stores::Rados(cephs), _) => {
-                _ = command.env("CEPH_CONF", cephs[machine as usize].conf())
-            }
-            (Stores::Directories(_), Production) => {}
-            (Stores::Directories(dir), Other) => {
+        match (&self.kind, machine) {
+            (Kind::Rados(cephs), _) => _ = command.env("CEPH_CONF", cephs[machine as usize].conf()),
+            (Kind::Directories(_), Production) => {}
+            (Kind::Directories(dir), Other) => {
                 command = Command::new("unshare");
                 let bind = r#"mount --bind "$0/0" "$0/afar" && mount --bind "$0/1" "$0/0""#;
                 command.args(["-m", "sh", "-c", &format!(r#"{bind} && exec "$@""#)]);
@@ -108,6 +113,42 @@ impl Stores {
     fn refuses(&self, machine: Machine, arguments: &[&str], words: &[&str]) {
         let said = refusal(self.baton(machine, arguments));
         assert!(words.iter().all(|word| said.contains(word)), "{arguments:?}: {said}");
+    }
+
+    /// Starts keepers with new credentials and addresses, and adds them. Each has its name after `prefix`
+    /// as the name of its process and of its disk, so with no prefix they are the cluster's own.
+    fn deploy_keepers(&self, cluster: &Cluster, machine: Machine, url: &str, prefix: &str) {
+        let deploy = |number| {
+            let (name, at) = (&format!("keeper-{number}"), &free_address());
+            let process = &format!("{prefix}{name}");
+            let disk = &format!("{}/keepers/{process}", cluster.dir().display());
+            let credential = &format!("{disk}.pem");
+            let _ = fs::remove_file(credential);
+            let issue = ["credential", "issue", url, name, "--role=keeper", "--output", credential];
+            self.run(machine, &issue);
+            let mut keeper = self.baton(machine, &["keeper", "--name", name, "--machine", name]);
+            keeper.args([
+                "--credential",
+                credential,
+                "--listen",
+                at,
+                "--dir",
+                disk,
+                "--size=16MiB",
+            ]);
+            cluster.spawn(process, keeper);
+            eventually("it listens", || TcpStream::connect(at).is_ok());
+            format!("{name}={at}")
+        };
+        let listed = Vec::from_iter((0..self.keepers).map(deploy));
+        if !listed.is_empty() {
+            let listed = Vec::from_iter(listed.iter().map(String::as_str));
+            self.run(machine, &[&["keepers", "add", url], &listed[..]].concat());
+        }
+    }
+
+    fn stop_keepers(&self, cluster: &Cluster, prefix: &str) {
+        (0..self.keepers).for_each(|number| cluster.terminate(&format!("{prefix}keeper-{number}")));
     }
 
     fn objects(&self, machine: Machine, name: &str) -> BTreeMap<String, Bytes> {
@@ -209,6 +250,10 @@ fn a_drill_never_touches_production(stores: &Stores, tls: bool) {
         stores.refuses(Other, &[&["mount", live, &file("log")], &with(admin)[..]].concat(), &both);
         assert!(stores.objects(Other, data) == before);
 
+        stores.deploy_keepers(&cluster, Other, url, "drill-");
+        if stores.keepers > 0 && !is_adopted {
+            stores.run(Other, &["keepers", "found", url, "--store-is-current"]);
+        }
         let (at, tls_flag) = (&free_address(), if tls { "--tls=on" } else { "--tls=off" });
         let server = ["server", url, "--name=server-0", "--listen", at, tls_flag];
         cluster.spawn("drill-server", stores.baton(Other, &server));
@@ -240,6 +285,7 @@ fn a_drill_never_touches_production(stores: &Stores, tls: bool) {
         for process in [&format!("mount-drill-{round}"), "drill-gateway", "drill-server"] {
             cluster.terminate(process);
         }
+        stores.stop_keepers(&cluster, "drill-");
         assert!(cluster.status().gateways.is_empty());
         assert!(terms().iter().all(|(_, term)| *term < 1 << 32));
         assert!(!cluster.mount(0).join("test").exists());
@@ -328,6 +374,8 @@ fn a_restore_ends_all_that_went_before(stores: &Stores) {
         &["is a copy"],
     );
 
+    stores.stop_keepers(&cluster, "");
+    stores.deploy_keepers(&cluster, Production, restored, "");
     eventually("its port is free", || TcpListener::bind(at).is_ok());
     let server = ["server", restored, "--name=server-0", "--listen", at];
     cluster.spawn("restored", stores.baton(Production, &server));
@@ -349,6 +397,7 @@ fn a_store_that_has_moved_is_served_without_the_old_one(stores: &Stores) {
     publish(&cluster.mount(0).join("shot/frame"), &frame(0)).unwrap();
     cluster.down();
     stores.copy("before", Production, "after");
+    stores.deploy_keepers(&cluster, Production, new, "");
 
     // The operator has skipped `adopt`, and left one server on the old store.
     let seeds = cluster.addresses();
@@ -398,12 +447,14 @@ fn a_backup_is_restored_in_place_and_then_moved_half_by_half(stores: &Stores) {
         stores.copy(from, Production, to);
         stores.run(Production, &["adopt", &url, "--discard-newer"]);
         stores.refuses(Production, &["server", &left, "--name=x", "--listen=127.0.0.1:0"], &[]);
+        stores.deploy_keepers(&cluster, Production, &url, "");
         let at = &free_address();
         let server = ["server", &url, "--name=server-0", "--listen", at];
         cluster.spawn("moved", stores.baton(Production, &server));
         assert_holds(&mount(&cluster, to, at, &[]).join("frame"), &frame(0));
         stores.run(Production, &["fsck", "--deep", "--cluster", at, "--store", &url]);
         [&format!("mount-{to}"), "moved"].iter().for_each(|process| cluster.terminate(process));
+        stores.stop_keepers(&cluster, "");
         left = url;
     }
 }
@@ -487,45 +538,59 @@ fn format_takes_no_half_of_another_file_system(stores: &Stores) {
     assert!(all() == before);
 }
 
-#[test]
-fn a_drill_in_a_directory() {
-    a_drill_never_touches_production(&Stores::directories(), false);
-}
+macro_rules! in_directories {
+    ($module:ident, $keepers:expr) => {
+        mod $module {
+            use super::*;
 
-#[test]
-fn a_drill_in_a_directory_with_tls() {
-    a_drill_never_touches_production(&Stores::directories(), true);
-}
+            #[test]
+            fn a_drill_in_a_directory() {
+                a_drill_never_touches_production(&Stores::directories($keepers), false);
+            }
 
-#[test]
-fn a_restore_in_a_directory() {
-    a_restore_ends_all_that_went_before(&Stores::directories());
-}
+            #[test]
+            fn a_drill_in_a_directory_with_tls() {
+                a_drill_never_touches_production(&Stores::directories($keepers), true);
+            }
 
-#[test]
-fn a_move_in_a_directory() {
-    a_store_that_has_moved_is_served_without_the_old_one(&Stores::directories());
-}
+            #[test]
+            fn a_restore_in_a_directory() {
+                a_restore_ends_all_that_went_before(&Stores::directories($keepers));
+            }
 
-#[test]
-fn a_restore_in_place_in_a_directory() {
-    a_backup_is_restored_in_place_and_then_moved_half_by_half(&Stores::directories());
-}
+            #[test]
+            fn a_move_in_a_directory() {
+                a_store_that_has_moved_is_served_without_the_old_one(&Stores::directories(
+                    $keepers,
+                ));
+            }
 
-#[test]
-fn repairs_in_a_directory() {
-    an_older_head_and_a_lost_owner_are_repaired(&Stores::directories());
-}
+            #[test]
+            fn a_restore_in_place_in_a_directory() {
+                a_backup_is_restored_in_place_and_then_moved_half_by_half(&Stores::directories(
+                    $keepers,
+                ));
+            }
 
-#[test]
-fn half_a_copy_in_a_directory() {
-    half_a_copy_is_never_served(&Stores::directories());
-}
+            #[test]
+            fn repairs_in_a_directory() {
+                an_older_head_and_a_lost_owner_are_repaired(&Stores::directories($keepers));
+            }
 
-#[test]
-fn a_format_in_a_directory() {
-    format_takes_no_half_of_another_file_system(&Stores::directories());
+            #[test]
+            fn half_a_copy_in_a_directory() {
+                half_a_copy_is_never_served(&Stores::directories($keepers));
+            }
+
+            #[test]
+            fn a_format_in_a_directory() {
+                format_takes_no_half_of_another_file_system(&Stores::directories($keepers));
+            }
+        }
+    };
 }
+in_directories!(with_keepers, 3);
+in_directories!(without_keepers, 0);
 
 #[test]
 fn every_procedure_on_two_ceph_clusters_with_the_same_pools() {
