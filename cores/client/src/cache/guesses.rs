@@ -47,6 +47,15 @@ impl Guesses {
     }
 }
 
+/// Which files' blocks are fetched on a guess.
+#[derive(Clone, Copy)]
+pub enum Guessed {
+    /// Those that cost less to send than to ask for.
+    TinyFiles,
+    /// Larger ones too.
+    SmallFiles,
+}
+
 /// Layouts that lie side by side in a pack.
 pub struct PackedLayouts {
     pub pack: PackId,
@@ -113,7 +122,7 @@ impl Cache {
 
     /// From the second file of a directory on, its listing. From the second under one parent on, those of
     /// its siblings too. Each may come again, since guesses stop when they lack credit or are slow.
-    pub fn had_to_fetch(&mut self, now: Tick, file: Id) -> Vec<Arc<Listing>> {
+    pub fn had_to_fetch(&mut self, now: Tick, file: Id, files: Guessed) -> Vec<Arc<Listing>> {
         let (dir, mut dirs) = (file.home(), Vec::new());
         if self.homes.get_mut(&dir).is_some_and(|it| *it.first_fetched.get_or_insert(file) != file)
         {
@@ -125,7 +134,7 @@ impl Cache {
             dirs.extend([dir].into_iter().chain(parent.subdirectories().take(GUESSES_MAX)));
         }
         dirs.iter()
-            .filter_map(|dir| self.homes.get_mut(dir)?.hint(now, self.read_lease / 8))
+            .filter_map(|dir| self.homes.get_mut(dir)?.hint(files, now, self.read_lease / 8))
             .take(SIBLINGS)
             .collect()
     }
