@@ -15,7 +15,7 @@ The library's own checks use `peek`, which commits nothing, and `cached_attr` is
 Such a call waits for a flush if its client has buffered writes to the file.
 
 ## Tests
-`a_stat_commits_the_writes_that_it_shows` in `testing/cluster/tests/library.rs`.
+`a_stat_commits_the_writes_that_it_shows` in `testing/cluster/tests/library/main.rs`.
 `a_size_that_the_low_level_stat_has_shown_does_not_go_back` in the simulator's `expiry.rs`.
 
 ## Attack

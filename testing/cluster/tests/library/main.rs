@@ -1,5 +1,7 @@
 //! The client library against real servers.
 
+mod guesses;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -352,48 +354,6 @@ fn two_textures_bring_the_rest_of_their_directory_but_only_into_a_roomy_cache() 
         assert_eq!(fetches(4 << 20, 2).await, 2);
         assert!(fetches(64 << 20, 2).await > 2);
         assert_eq!(fetches(64 << 20, 8).await, 8, "nothing is fetched twice");
-    });
-}
-
-#[test]
-fn large_neighbours_are_fetched_for_whoever_reads_files_whole_and_not_for_a_reader_of_tiles() {
-    on_a_cluster(async |_, host| {
-        let (artist, path) = (client(&host), |n| format!("/set/{n}"));
-        artist.paths().mkdir("/set").await.unwrap();
-        // The first two are tiny, and so is the last.
-        for (n, kb) in [50, 50, 300, 300, 300, 300, 300, 300, 50].into_iter().enumerate() {
-            artist.paths().write(path(n), vec![n as u8; kb * 1000].into()).await.unwrap();
-        }
-        artist.shutdown().await.unwrap();
-        let pause = || tokio::time::sleep(Duration::from_millis(20));
-
-        // A directory that has just been filled is not given whole, and then nothing is guessed.
-        let renderer = loop {
-            let renderer = client(&host);
-            renderer.paths().list("/set").await.unwrap();
-            let asked = renderer.stats().requests;
-            for n in 0..9 {
-                renderer.paths().stat(path(n)).await.unwrap();
-            }
-            if renderer.stats().requests == asked {
-                break renderer;
-            }
-            renderer.shutdown().await.unwrap();
-            pause().await;
-        };
-        let has_fetched = async |blocks| {
-            while renderer.stats().blocks_fetched < blocks {
-                pause().await;
-            }
-            assert_eq!(renderer.stats().blocks_fetched, blocks);
-        };
-        for n in [2, 3, 0, 1] {
-            let file = renderer.paths().open(path(n), Access::Read).await.unwrap();
-            assert_eq!(file.read(0, 16_000).await.unwrap(), vec![n as u8; 16_000]);
-        }
-        has_fetched(5).await;
-        renderer.paths().read(path(4)).await.unwrap();
-        has_fetched(9).await;
     });
 }
 

@@ -1,0 +1,137 @@
+//! Which blocks a client fetches that nobody has asked for.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use baton_client::{Access, Client, Host, Link, Options, RealHost, Space, Upload, Uploading};
+use baton_protocol::store::{StoreError, StoreOp, StoreResult};
+use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
+use futures::future::BoxFuture;
+
+use crate::on_a_cluster;
+
+/// In kB. The first three are tiny.
+const SIZES: [usize; 9] = [50, 50, 50, 300, 300, 300, 300, 300, 300];
+
+/// Its gateways are crowded when the test says so.
+struct Crowd {
+    real: Arc<RealHost>,
+    is_there: AtomicBool,
+}
+
+impl Host for Crowd {
+    fn is_crowded(&self) -> bool {
+        self.is_there.load(SeqCst)
+    }
+
+    fn now(&self) -> Tick {
+        self.real.now()
+    }
+
+    fn wall(&self) -> Timestamp {
+        self.real.wall()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.real.sleep(duration)
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.real.spawn(task)
+    }
+
+    fn leases(&self) -> Leases {
+        self.real.leases()
+    }
+
+    fn new_session(&self) -> SessionId {
+        self.real.new_session()
+    }
+
+    fn dial(
+        &self,
+        shard: ShardId,
+        session: SessionId,
+        name: &str,
+    ) -> BoxFuture<'static, Result<Link, String>> {
+        self.real.dial(shard, session, name)
+    }
+
+    fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        self.real.store(op)
+    }
+
+    fn upload(&self, upload: Upload) -> Uploading {
+        self.real.upload(upload)
+    }
+
+    fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
+        self.real.space()
+    }
+}
+
+fn path(file: usize) -> String {
+    format!("/set/{file}")
+}
+
+async fn pause() {
+    tokio::time::sleep(Duration::from_millis(20)).await
+}
+
+/// A directory that has just been filled is not given whole, and nothing is guessed without its listing.
+async fn client_with_the_listing(host: Arc<Crowd>) -> Client {
+    loop {
+        let client = Client::new(host.clone(), Options::default());
+        client.paths().stat(path(0)).await.unwrap();
+        let asked = client.stats().requests;
+        client.paths().list("/set").await.unwrap();
+        if client.stats().requests == asked {
+            return client;
+        }
+        client.shutdown().await.unwrap();
+        pause().await;
+    }
+}
+
+async fn read_a_tile(client: &Client, file: usize) {
+    let open = client.paths().open(path(file), Access::Read).await.unwrap();
+    assert_eq!(open.read(0, 16_000).await.unwrap(), vec![file as u8; 16_000]);
+}
+
+async fn expect_fetches(client: &Client, blocks: u64) {
+    while client.stats().blocks_fetched < blocks {
+        pause().await;
+    }
+    pause().await;
+    assert_eq!(client.stats().blocks_fetched, blocks);
+}
+
+#[test]
+fn after_a_crowd_large_neighbours_are_fetched_only_for_a_reader_of_whole_files() {
+    on_a_cluster(async |_, real| {
+        let artist = Client::new(real.clone(), Options::default());
+        artist.paths().mkdir("/set").await.unwrap();
+        for (file, kb) in SIZES.into_iter().enumerate() {
+            artist.paths().write(path(file), vec![file as u8; kb * 1000].into()).await.unwrap();
+        }
+        artist.shutdown().await.unwrap();
+        let host = Arc::new(Crowd { real, is_there: false.into() });
+
+        let alone = client_with_the_listing(host.clone()).await;
+        read_a_tile(&alone, 3).await;
+        read_a_tile(&alone, 4).await;
+        expect_fetches(&alone, 9).await;
+
+        let renderer = client_with_the_listing(host.clone()).await;
+        host.is_there.store(true, SeqCst);
+        read_a_tile(&renderer, 3).await;
+        host.is_there.store(false, SeqCst);
+        for file in [4, 5, 0, 1] {
+            read_a_tile(&renderer, file).await;
+        }
+        expect_fetches(&renderer, 6).await;
+        renderer.paths().read(path(6)).await.unwrap();
+        expect_fetches(&renderer, 9).await;
+    });
+}
