@@ -9,36 +9,28 @@ use std::task::{Context, Poll};
 
 use baton_shard::LinkId;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::socket::{Pause, Room, Socket, Weight};
+use crate::process::Pool;
 
 const THREADS_MAX: usize = 6;
 /// So many jobs share the cost of waking a thread, and of waking the shard again.
 const BATCH: usize = 16;
 
-pub struct SocketThreads(Option<Runtime>);
+pub struct SocketThreads(Pool);
 
 impl SocketThreads {
     pub fn start() -> std::io::Result<SocketThreads> {
         let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, THREADS_MAX);
-        let mut builder = Builder::new_multi_thread();
-        Ok(SocketThreads(Some(builder.worker_threads(threads).thread_name("sockets").build()?)))
+        Pool::start("sockets", threads).map(SocketThreads)
     }
 
     pub fn jobs(&self) -> SocketJobs {
-        let threads = self.0.as_ref().expect("it is taken only by the drop").handle().clone();
+        let threads = self.0.handle().clone();
         let (report, reports) = mpsc::unbounded_channel();
         SocketJobs { threads, batch: Vec::new(), under_way: 0, report, reports }
-    }
-}
-
-impl Drop for SocketThreads {
-    fn drop(&mut self) {
-        // No task may wait for a runtime's end, and glibc can crash if its threads are detached as they end.
-        let runtime = self.0.take();
-        std::thread::scope(|it| _ = it.spawn(|| drop(runtime)));
     }
 }
 
