@@ -42,7 +42,7 @@ impl Slot {
 }
 
 /// An aligned range of a file, which is the unit of compaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Window {
     pub file: Id,
     /// Where it starts, or where the next part starts of one that is compacted in parts.

@@ -13,6 +13,7 @@ use baton_protocol::{
     BlockHash, BlockId, Extent, Id, Region, SessionId, Source, Token, WINDOW, block,
 };
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use crate::commit::Clients;
 use crate::context::Context;
@@ -55,7 +56,7 @@ enum Stage {
 pub struct Compaction {
     /// The wear of each window, and when it was last written. It is lost in a move or a takeover.
     /// The next write to the window finds all of its wear again.
-    worn: BTreeMap<Window, (Wear, ServiceTime)>,
+    worn: FxHashMap<Window, (Wear, ServiceTime)>,
     jobs: BTreeMap<Window, Job>,
     blocks_made: u64,
 }

@@ -99,15 +99,16 @@ impl Maintenance {
             Evictions::evict_defaulters(cx, &mut clients.sessions, defaulters);
         }
         let most = SWEEP_MIN.max(cx.config.limits.keys_per_turn / 2);
-        let holds = next_keys(&cx.state.own.holds, &mut self.next_hold, most);
-        clients.liveness.renew_crowded_out(cx, &clients.sessions, &holds);
-        clients.liveness.log_unheard(cx, &clients.sessions, &holds);
+        let holds = next_range(&cx.state.own.holds, &mut self.next_hold, most);
+        clients.liveness.renew_crowded_out(cx, &clients.sessions, holds);
+        clients.liveness.log_unheard(cx, &clients.sessions, holds);
         if cx.is_serving() {
-            Liveness::call_back_strays(cx, &mut clients.sessions, &holds);
+            Liveness::call_back_strays(cx, &mut clients.sessions, holds);
         }
-        let holds = holds.into_iter().filter(|(id, of)| clients.liveness.has_expired(cx, *id, *of));
+        let holds = cx.state.own.holds.range(holds);
+        let holds = holds.filter(|(_, hold)| clients.liveness.is_due_to_end(cx, hold));
         let expired: Vec<_> =
-            holds.map(|(id, session)| MaintenanceJob::Expire(id, session)).collect();
+            holds.map(|(&(id, session), _)| MaintenanceJob::Expire(id, session)).collect();
         cx.waiting.start_jobs(expired.into_iter());
 
         // Time in which somebody could not have taken a hold does not count against an orphan.
@@ -174,11 +175,18 @@ impl Maintenance {
 
 /// The next `most` keys of a round through the map, which starts again once it has reached the end.
 fn next_keys<K: Copy + Ord, V>(map: &BTreeMap<K, V>, next: &mut Option<K>, most: usize) -> Vec<K> {
+    map.range(next_range(map, next, most)).map(|(key, _)| *key).collect()
+}
+
+/// The same as a range, which can be walked without a search for each key.
+fn next_range<K: Copy + Ord, V>(
+    map: &BTreeMap<K, V>,
+    next: &mut Option<K>,
+    most: usize,
+) -> (Bound<K>, Bound<K>) {
     let start = next.map_or(Bound::Unbounded, Bound::Included);
-    let mut rest = map.range((start, Bound::Unbounded)).map(|(key, _)| *key);
-    let keys = rest.by_ref().take(most).collect();
-    *next = rest.next();
-    keys
+    *next = map.range((start, Bound::Unbounded)).nth(most).map(|(key, _)| *key);
+    (start, next.map_or(Bound::Unbounded, Bound::Excluded))
 }
 
 /// A directory is written by one job at a time, and not while its keys are being sent ahead of a move.

@@ -2,8 +2,10 @@
 //! without a search.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 
 use baton_protocol::{Error, Id, SessionId};
+use rustc_hash::FxHashMap;
 
 use super::Hold;
 
@@ -17,9 +19,9 @@ const RESERVES_END: usize = 3;
 /// Derived from the holds, and counted again after a replay.
 #[derive(Debug, Default, PartialEq)]
 pub struct HoldCounts {
-    by_session: BTreeMap<SessionId, usize>,
-    by_credential: BTreeMap<u64, usize>,
-    buffers: BTreeMap<SessionId, usize>,
+    by_session: FxHashMap<SessionId, usize>,
+    by_credential: FxHashMap<u64, usize>,
+    buffers: FxHashMap<SessionId, usize>,
     total: usize,
 }
 
@@ -28,7 +30,7 @@ fn weight(hold: &Hold) -> usize {
 }
 
 /// During a replay, the holds of the checkpoint have not been counted.
-fn subtract<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K, weight: usize) {
+fn subtract<K: Eq + Hash>(counts: &mut FxHashMap<K, usize>, key: K, weight: usize) {
     match counts.get_mut(&key) {
         Some(count) if *count > weight => *count -= weight,
         _ => _ = counts.remove(&key),

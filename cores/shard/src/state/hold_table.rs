@@ -13,6 +13,7 @@ use super::Hold;
 use crate::budget::Budget;
 
 type Key = (Id, SessionId);
+type Roles = smallvec::SmallVec<[Role; 4]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
@@ -67,12 +68,17 @@ impl HoldTable {
 
     /// Returns the hold that it replaces.
     pub fn set(&mut self, key: Key, hold: Option<Hold>) -> Option<Hold> {
-        let old = self.all.remove(&key);
-        old.iter().flat_map(roles_of).for_each(|role| _ = self.by_role.remove(&(role, key)));
-        if let Some(hold) = hold {
-            self.by_role.extend(roles_of(&hold).map(|role| (role, key)));
-            self.all.insert(key, hold);
+        let roles = |hold: &Option<Hold>| Roles::from_iter(hold.iter().flat_map(roles_of));
+        let after = roles(&hold);
+        let old = match hold {
+            Some(hold) => self.all.insert(key, hold),
+            None => self.all.remove(&key),
+        };
+        let before = roles(&old);
+        for role in before.iter().filter(|it| !after.contains(it)) {
+            self.by_role.remove(&(*role, key));
         }
+        self.by_role.extend(after.iter().filter(|it| !before.contains(it)).map(|it| (*it, key)));
         old
     }
 
