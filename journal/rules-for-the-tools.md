@@ -51,7 +51,8 @@ Librados lets `CEPH_ARGS` beat its file. There we refuse when both name monitors
 W1211 has a price: `fsck` on a farm at work will often exit with 3. We thought of passing a volume whose walk lies between its usage before and after. That hides any loss smaller than the writers' growth, which is the bug again.
 
 We also read `caps`, `credential`, `down`, `drain`, `du`, `forget`, `gc`, `pin`, `quarantine`, `snapshot`, `upgrade`, `volume`, `warm` and `where`. Each fails or says so when it lacks an answer.
-`fsck` still drops a wrong link count whose directory or file changes between its passes, since on a busy farm nearly every pass has some.
+`fsck` at first still dropped a wrong link count whose directory or file changed between its passes, since on a busy farm nearly every pass has some. But those are other inodes each time. One that is wrong in every pass is now unchecked,
+and so is one that is in a transaction each time. A directory that fits into one excerpt is seen at one moment, so its wrong count is damage however busy it is.
 
 ## The others
 

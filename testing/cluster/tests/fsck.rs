@@ -52,7 +52,8 @@ fn renames_links_and_moves_under_its_feet_are_not_damage() {
     assert_eq!(report["bytes"], 120 * 6 + (5 << 20));
     assert!(report["blocks"].as_u64() >= Some(2) && report["objects"].as_u64() > Some(0));
 
-    let done = AtomicBool::new(false);
+    let moving = ["/b/deep", "/a/plate"].map(|it| cluster.json(&["where", it])["id"].clone());
+    let (done, cluster) = (AtomicBool::new(false), &cluster);
     let found = std::thread::scope(|scope| {
         scope.spawn(|| {
             while !done.load(Relaxed) {
@@ -68,13 +69,64 @@ fn renames_links_and_moves_under_its_feet_are_not_damage() {
             let servers = ["server-2", "server-0"].into_iter().cycle();
             servers.take_while(|_| !done.load(Relaxed)).for_each(|to| cluster.move_to("/a", to));
         });
-        let checks =
-            scope.spawn(|| (0..10).flat_map(|_| problems(&cluster, &[])).collect::<Vec<_>>());
-        let found = checks.join();
+        let check = |_| cluster.command(&["fsck", "--json"]).output().unwrap();
+        let found = scope.spawn(move || Vec::from_iter((0..10).map(check))).join();
         done.store(true, Relaxed);
         found.unwrap()
     });
-    assert_eq!(found, [""; 0]);
+    // The two whose names keep changing may go unjudged, and nothing else.
+    for output in found {
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let unchecked = report["unchecked"].as_array().unwrap();
+        assert_eq!(report["problems"], serde_json::json!([]));
+        assert!(unchecked.iter().all(|it| moving.contains(&it["subject"])), "{report}");
+        assert_eq!(output.status.code(), Some(if unchecked.is_empty() { 0 } else { 3 }));
+    }
+    assert_eq!(problems(cluster, &[]), BTreeSet::new());
+}
+
+#[tokio::test]
+async fn a_wrong_link_count_of_something_that_keeps_changing_is_not_sound() {
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    let root = cluster.mount(0);
+    fs::create_dir(root.join("shot")).unwrap();
+    fs::write(root.join("log"), "begun").unwrap();
+    syncfs(&root).unwrap();
+    let connect = async || AdminClient::new(&Dialer::connect(&cluster.addresses()).await.unwrap());
+    let (mut admin_client, mut inodes) = (connect().await, Vec::new());
+    for path in ["shot", "log"] {
+        let id = admin_client.resolve(path).await.unwrap().id;
+        inodes.push(admin_client.inode(id).await.unwrap());
+    }
+    drop(admin_client);
+    cluster.down();
+    let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
+    for inode in inodes {
+        forge(store, encode(&inode), encode(&Inode { nlink: inode.nlink + 1, ..inode })).await;
+    }
+    cluster.up();
+
+    let done = AtomicBool::new(false);
+    let output = std::thread::scope(|scope| {
+        for name in ["shot", "log"] {
+            let (file, done) = (fs::File::open(root.join(name)).unwrap(), &done);
+            scope.spawn(move || {
+                while !done.load(Relaxed) {
+                    file.set_modified(std::time::SystemTime::now()).unwrap();
+                }
+            });
+        }
+        let output = cluster.command(&["fsck", "--json"]).output();
+        done.store(true, Relaxed);
+        output.unwrap()
+    });
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let names = |list: &str, path: &str| {
+        let mut listed = report[list].as_array().unwrap().iter();
+        listed.any(|it| it["fault"] == "link_count" && it["path"] == path)
+    };
+    assert!(names("problems", "/shot"), "{report}");
+    assert!(names("problems", "/log") || names("unchecked", "/log"), "{report}");
 }
 
 async fn objects(store: &dyn Store, prefix: &str) -> Vec<(String, Vec<u8>)> {

@@ -120,6 +120,8 @@ impl Job {
         if let Some((nlink, changed)) = self.directory.filter(|it| next.is_none() && it.0 != links)
         {
             let detail = format!("its link count is {nlink}, and should be {links}");
+            let is_whole = self.from.is_empty() && !is_damaged;
+            let changed = if is_whole { Problem::AT_ONE_MOMENT } else { changed };
             found.report(Fault::LinkCount, (home, changed), detail);
         }
         let rest = next.map(|from| Job { from, ..self });

@@ -120,11 +120,16 @@ impl Links {
             Links::Exact { accounts, has_overflowed, .. } => {
                 verdict.has_overflowed = *has_overflowed;
                 for (&id, account) in accounts {
-                    if account.is_balanced() || excused.contains(&id) {
+                    if account.is_balanced() {
                         continue;
                     }
                     let known = verdict.problems.len();
                     match account.inode {
+                        _ if excused.contains(&id) => verdict.problems.push(Problem {
+                            fault: Fault::LinkCount,
+                            place: account.names.first().map(|(place, _)| place.clone()),
+                            ..Problem::unchecked(id, "one of its names is being changed")
+                        }),
                         Some(inode) => verdict.problems.extend(account.disagreements(id, inode)),
                         None => account.ask_for_its_inode(id, client, &mut verdict).await?,
                     }

@@ -2,6 +2,7 @@
 //!
 //! The file system may change meanwhile, which looks like damage. So a problem is reported only if three
 //! passes in a row have found it, in something whose ctime has stayed the same: all through the second, then.
+//! What is wrong in each pass and has changed in between is neither sound nor damaged.
 //!
 //! A pass goes on without the directories that cannot be read. It then proves nothing about links or usage.
 
@@ -24,7 +25,7 @@ use super::pages::Listed;
 use super::problem::{Fault, Place, Problem};
 use super::scope::{Counts, Scope};
 use super::sums::Sums;
-use super::volumes::{self, Usages};
+use super::volumes::Usages;
 use crate::output;
 
 /// Requests in flight: enough to hide the store's latency, too few to crowd out the farm.
@@ -93,6 +94,18 @@ impl Default for Check {
 pub fn confirm(problems: &mut Vec<Problem>, last: &[Problem]) {
     let last = BTreeSet::from_iter(last.iter().map(Problem::essence));
     problems.retain(|problem| last.contains(&problem.essence()));
+}
+
+/// As [`confirm`], but a count that was wrong in another way in the last pass stays as a doubt. Changes may explain
+/// that, and so may damage.
+fn confirm_or_doubt(problems: &mut Vec<Problem>, last: &[Problem]) {
+    let mut doubts = problems.clone();
+    confirm(problems, last);
+    let counts = last.iter().filter(|it| it.fault.is_of_a_count());
+    let mut open = BTreeSet::from_iter(counts.map(|it| &it.subject));
+    problems.iter().for_each(|it| _ = open.remove(&it.subject));
+    doubts.retain(|it| it.fault.is_of_a_count() && open.remove(&it.subject));
+    problems.extend(doubts.into_iter().map(|it| Problem { is_damage: false, ..it }));
 }
 
 impl Check {
@@ -183,13 +196,12 @@ impl Check {
             let unread = BTreeSet::from_iter(unread.map(|it| &it.subject));
             let doubts =
                 problems.extract_if(.., |it| !it.is_damage || unread.contains(&it.subject));
-            let mut doubts = Vec::from_iter(doubts.map(|it| Problem { is_damage: false, ..it }));
-            doubts.extend(volumes::unjudged(&problems, &self.standing));
-            confirm(&mut problems, &self.standing);
+            let doubts = Vec::from_iter(doubts.map(|it| Problem { is_damage: false, ..it }));
+            confirm_or_doubt(&mut problems, &self.standing);
             problems.extend(doubts);
         }
         if self.passes_done >= 2 {
-            confirm(&mut of_links, &self.standing_links);
+            confirm_or_doubt(&mut of_links, &self.standing_links);
         }
         let is_needed = match self.passes_done {
             0 => !problems.is_empty() || !suspects.is_empty(),

@@ -24,6 +24,14 @@ pub enum Fault {
     Usage,
 }
 
+impl Fault {
+    /// It is found by adding up what was read at different moments.
+    pub fn is_of_a_count(self) -> bool {
+        use Fault::*;
+        matches!(self, Usage | LinkCount | Nameless | WrongParent)
+    }
+}
+
 /// A name in a directory.
 pub type Place = (Id, Name);
 
@@ -59,6 +67,9 @@ impl fmt::Display for Located {
 }
 
 impl Problem {
+    /// Stands for `changed` if all the evidence is of one moment, so that no change explains it.
+    pub const AT_ONE_MOMENT: Timestamp = Timestamp(i64::MIN);
+
     pub fn about(fault: Fault, subject: impl ToString, detail: String) -> Problem {
         Problem {
             fault,
@@ -109,6 +120,8 @@ pub async fn locate(client: &mut AdminClient, problems: Vec<Problem>) -> Vec<Loc
     for Problem { fault, subject, mut detail, place, is_damage, .. } in problems {
         if fault == Fault::Usage && !is_damage {
             detail += ", but it is being written, so its usage is not judged until it is quiet";
+        } else if fault.is_of_a_count() && !is_damage {
+            detail += ", but it keeps changing, so its names are not judged until it is quiet";
         }
         let mut path = (subject == Id::ROOT.to_string()).then(|| "/".into());
         if let Some((dir, name)) = place {

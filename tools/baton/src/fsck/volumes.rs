@@ -14,18 +14,6 @@ use super::problem::{Fault, Problem};
 #[derive(Default, Serialize, Deserialize)]
 pub struct Usages(BTreeMap<Id, (Usage, Timestamp)>);
 
-/// The volumes whose usage has been wrong in both passes, but not in the same way. Their writers may explain
-/// that, and so may a lost file.
-pub fn unjudged(now: &[Problem], before: &[Problem]) -> Vec<Problem> {
-    let before = Vec::from_iter(before.iter().filter(|it| it.fault == Fault::Usage));
-    let differs = |now: &&Problem| {
-        now.fault == Fault::Usage
-            && before.iter().any(|it| it.subject == now.subject && it.essence() != now.essence())
-    };
-    let excuse = |it: &Problem| Problem { is_damage: false, ..it.clone() };
-    now.iter().filter(differs).map(excuse).collect()
-}
-
 impl Usages {
     pub fn add(&mut self, id: Id, inode: &Inode) {
         if let Some(volume) = id.volume() {
