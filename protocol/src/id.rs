@@ -189,6 +189,11 @@ impl Id {
         self.last_step().map_or(0, |(_, number)| number >> 2)
     }
 
+    /// Tells a directory in a volume from the others that were born in the same one, and orders them.
+    pub fn rank(&self) -> u64 {
+        self.serial() << 1 | u64::from(self.is_subtree())
+    }
+
     /// True of the prefix itself too.
     pub fn is_under(&self, prefix: &Id) -> bool {
         self.as_bytes().starts_with(prefix.as_bytes())

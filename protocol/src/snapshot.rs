@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+use crate::changes::{Changes, Question};
 use crate::codec::at_most;
 use crate::{Entry, Error, Id, Inode, Layout, Name, NameHash, Timestamp};
 
@@ -130,6 +131,8 @@ pub enum PastRead {
     Names { after: NameHash },
     /// [`Past::Layout`], or [`Past::Searched`]. `searched` is zero unless the last answer gave it.
     Layout { offset: u64, len: u64, searched: u64 },
+    /// [`Past::Changes`]. The snapshot need not have the id, but the older one must still exist too. From wire 19.
+    Changes(Question),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +155,7 @@ pub enum Past {
     Layout(Layout),
     /// Nothing is known yet. Ask for the same offset again, with this.
     Searched(u64),
+    Changes(Box<Changes>),
 }
 
 #[cfg(test)]

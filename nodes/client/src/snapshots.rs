@@ -1,10 +1,14 @@
 //! Snapshots of volumes. Only an admin's credential may take or delete them.
 
+use baton_protocol::changes::{Changes, Question};
 use baton_protocol::snapshot::{
     Era, Past, PastRead, Schedule, Snapshot, SnapshotsReport, time_of_list,
 };
-use baton_protocol::{Id, Name, Op, Outcome, Timestamp};
+use baton_protocol::{Extent, Id, Layout, Name, Op, Outcome, Timestamp};
+use bytes::Bytes;
 
+use crate::blocks::Fault;
+use crate::read::{claim, gather};
 use crate::{Client, Error, Result};
 
 impl Client {
@@ -43,5 +47,37 @@ impl Client {
             Outcome::Past(past) => Ok(past),
             _ => Err(Error::BadAnswer),
         }
+    }
+
+    /// One request, which gets beyond the question's place. A server before wire 19 gives a `BadAnswer`.
+    pub async fn changes(&self, home: Id, era: Era, question: Question) -> Result<Changes> {
+        let from = question.from;
+        match self.read_past(home, era, PastRead::Changes(question)).await? {
+            Past::Changes(changes) if changes.reached > from => Ok(*changes),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+
+    /// It covers the offset.
+    pub async fn past_layout(&self, id: Id, era: Era, offset: u64, len: u64) -> Result<Layout> {
+        let mut searched = 0;
+        loop {
+            match self.read_past(id, era, PastRead::Layout { offset, len, searched }).await? {
+                Past::Layout(layout) if layout.covers.contains(&offset) => return Ok(layout),
+                Past::Searched(further) if further > searched => searched = further,
+                _ => return Err(Error::BadAnswer),
+            }
+        }
+    }
+
+    /// The bytes of these extents of a snapshot's file, one after the other and checked against their hashes.
+    pub async fn read_past_extents(&self, file: Id, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let driver = self.driver();
+        let pieces = extents.iter().flat_map(|it| claim(driver, file, it.offset..it.end(), [it]));
+        gather(pieces.collect()).await.map_err(|fault| match fault {
+            Fault::Failed(error) => error,
+            // Deleting the snapshot does that too, so it is not reported as damage.
+            Fault::Missing(block) => Error::Store(format!("it lacks {}", block.key(file))),
+        })
     }
 }

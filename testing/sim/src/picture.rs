@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::Error;
+use baton_protocol::changes::{Change, Place, Question};
 use baton_protocol::snapshot::{Era, Past, PastInode, PastRead};
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Entry, Extent, Id, Inode, Kind, Name, NameHash, Source, block};
@@ -99,6 +100,48 @@ impl Picture {
             picture.0.insert(id, Pictured { inode, names, cells, rest });
         }
         Ok(picture)
+    }
+
+    /// Fails the run unless the changes from `self` on, as the shards tell them, lead to `later`.
+    pub async fn check_changes(
+        &self,
+        reader: &Actor,
+        (volume, eras): (Id, Range<Era>),
+        later: &Picture,
+    ) -> Result<(), Error> {
+        let names_of = |it: &Picture| {
+            let all = it.0.iter().flat_map(|(id, it)| it.names.iter().map(move |it| (*id, it)));
+            BTreeMap::from_iter(all.map(|(id, (name, entry))| ((id, name.clone()), *entry)))
+        };
+        let inodes_of =
+            |it: &Picture| BTreeMap::from_iter(it.0.iter().map(|(id, it)| (*id, it.inode.clone())));
+        let (mut names, mut inodes) = (names_of(self), inodes_of(self));
+        let mut unread = vec![(volume, Place::Directory)];
+        while let Some((home, from)) = unread.pop() {
+            let question =
+                Question { since: Some(eras.start), from, until: Place::End, with_layouts: true };
+            let found = reader.client.changes(home, eras.end, question).await?;
+            for Change { before, after } in found.names {
+                let old = before.map(|it| (names.remove(&(home, it.name)), it.entry));
+                assert!(old.is_none_or(|(was, told)| was == Some(told)), "{old:?} in {home}");
+                names.extend(after.map(|it| ((home, it.name), it.entry)));
+            }
+            for file in found.files.iter().filter(|it| !it.may_have_other_data()) {
+                let [old, new] = [self, later].map(|it| (&it.0[&file.id].cells, &it.0[&file.id].rest));
+                assert_eq!(old, new, "{} has other data", file.id);
+            }
+            let files = found.files.into_iter().map(|it| (it.id, it.inode));
+            for (id, change) in files.chain(found.directory.map(|it| (home, it))) {
+                assert_eq!(inodes.remove(&id), change.before, "{id}");
+                inodes.extend(change.after.map(|it| (id, it)));
+            }
+            let is_new = |child: Id| !self.0.keys().any(|it| it.is_under(&child));
+            let children = found.children.iter().filter(|it| it.may_have_changed || is_new(it.id));
+            unread.extend(children.map(|it| (it.id, Place::Directory)));
+            unread.extend((found.reached < Place::End).then_some((home, found.reached)));
+        }
+        assert_eq!((names, inodes), (names_of(later), inodes_of(later)), "changes in {eras:?}");
+        Ok(())
     }
 
     /// A part of a rename or a link would leave some count or parent wrong.

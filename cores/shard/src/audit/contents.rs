@@ -62,14 +62,7 @@ impl Contents {
     pub(super) fn add(&mut self, home: Id, (key, value): (Key, &[u8])) -> Result<(), Damaged> {
         match key {
             Key::Directory => self.directory = Some(Inode::load(value)?),
-            Key::Child(number) => {
-                let serial = (number >> 1) % SERIAL_LIMIT;
-                // Below anything but a subtree, a directory gets the id of one that is too deep.
-                let deep = home.file(Ino(0)).subdirectory(0, Ino(serial));
-                let kinds = [deep, home.subdirectory(serial, Ino(0)), Id::of_volume(serial)];
-                let is_it = |id: &Id| Key::child(*id) == key && id.birthplace() == Some(home);
-                self.children.push(kinds.into_iter().find(is_it).ok_or(Damaged::Malformed)?);
-            }
+            Key::Child(_) => self.children.push(key.child_of(home).ok_or(Damaged::Malformed)?),
             Key::Name(_) => self.names.push(Value::load(value)?),
             Key::File { serial: SERIAL_LIMIT.., .. } => return Err(Damaged::Malformed),
             Key::File { serial, end: 0 } => {

@@ -17,7 +17,7 @@ use std::iter::Peekable;
 use std::ops::Range;
 
 use baton_protocol::codec::Damaged;
-use baton_protocol::{FILE_SIZE_MAX, Id, NameHash};
+use baton_protocol::{FILE_SIZE_MAX, Id, Ino, NameHash};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -79,9 +79,17 @@ impl Key {
 
     /// The key that stands for `dir` in its birthplace.
     pub fn child(dir: Id) -> Key {
-        Key::Child(
-            u64::from(dir.is_volume()) << 62 | dir.serial() << 1 | u64::from(dir.is_subtree()),
-        )
+        Key::Child(u64::from(dir.is_volume()) << 62 | dir.rank())
+    }
+
+    /// The reverse of [`Key::child`].
+    pub fn child_of(self, home: Id) -> Option<Id> {
+        let Key::Child(number) = self else { return None };
+        let serial = (number >> 1) % super::SERIAL_LIMIT;
+        // Below anything but a subtree, a directory gets the id of one that is too deep.
+        let deep = home.file(Ino(0)).subdirectory(0, Ino(serial));
+        let kinds = [deep, home.subdirectory(serial, Ino(0)), Id::of_volume(serial)];
+        kinds.into_iter().find(|id| Key::child(*id) == self && id.birthplace() == Some(home))
     }
 
     pub fn extent(file: Id, layer: Layer, end: u64) -> Key {

@@ -98,8 +98,7 @@ impl Key {
 
     /// For a [`Relic::Mark`] in the birthplace of `dir`.
     pub fn mark(dir: Id, snapshot: Era) -> Key {
-        let low = dir.serial() << 1 | u64::from(dir.is_subtree());
-        Key::Past { high: MARKS, low, until: snapshot.next().0 }
+        Key::Past { high: MARKS, low: dir.rank(), until: snapshot.next().0 }
     }
 
     /// Decodes the value of a past key, or of one that has versions.

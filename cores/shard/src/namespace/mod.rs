@@ -2,6 +2,7 @@
 //! Nothing here knows of clients, leases, the log or other shards.
 
 mod bulk;
+mod changes;
 mod data;
 mod draft;
 mod extents;

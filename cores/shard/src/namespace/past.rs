@@ -17,15 +17,15 @@ use crate::state::{Backlog, Cut, Ownership};
 use crate::waiting::Halt;
 
 /// The bytes of values that one reply has, roughly.
-const REPLY_BYTES: usize = 512 << 10;
+pub(super) const REPLY_BYTES: usize = 512 << 10;
 const NAMES_BYTES: usize = 32 << 10;
-const SMALL_LAYOUT_BYTES: usize = 20 << 10;
+pub(super) const SMALL_LAYOUT_BYTES: usize = 20 << 10;
 
 /// A volume as one of its snapshots has it.
 pub struct PastView<'a> {
-    draft: Draft<'a>,
-    era: Era,
-    ownership: &'a Ownership,
+    pub(super) draft: Draft<'a>,
+    pub(super) era: Era,
+    pub(super) ownership: &'a Ownership,
 }
 
 /// Decoded values in order of their keys, and the key before which none is missing.
@@ -39,9 +39,12 @@ impl<'a> PastView<'a> {
     pub fn read(&self, id: Id, read: &PastRead) -> Result<Past, Halt> {
         if !self.draft.own.snapshots.is_kept(id, self.era) {
             return Err(Error::Stale.into());
+        } else if let PastRead::Changes(question) = read {
+            return Ok(Past::Changes(self.changes(id, question)?.into()));
         }
         let inode = self.inode(id)?;
         match *read {
+            PastRead::Changes(_) => unreachable!("it needs no inode"),
             PastRead::Inode => Ok(Past::Inode(self.with_layout(id, inode, SMALL_LAYOUT_BYTES))),
             PastRead::Lookup(_) | PastRead::Names { .. } if !id.is_directory() => {
                 Err(Error::NotDirectory.into())
@@ -108,7 +111,7 @@ impl<'a> PastView<'a> {
         if has_one_each { Ok((found, reached)) } else { Err(Error::Corrupt.into()) }
     }
 
-    fn get<T: Value>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
+    pub(super) fn get<T: Value>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
         Ok(self.scan(home, key..key.next(), usize::MAX)?.0.pop().map(|(_, value)| value))
     }
 
@@ -137,7 +140,7 @@ impl<'a> PastView<'a> {
         names.map(|(name, entry)| (name, entry, inode_of(entry.id))).collect()
     }
 
-    fn with_layout(&self, id: Id, inode: Inode, bytes: usize) -> Box<PastInode> {
+    pub(super) fn with_layout(&self, id: Id, inode: Inode, bytes: usize) -> Box<PastInode> {
         let is_wanted = inode.kind == Kind::File && !self.draft.budget.is_spent();
         let layout = match is_wanted.then(|| self.layout((id, &inode), 0..u64::MAX, 0, bytes)) {
             Some(Ok(Past::Layout(it))) if it.covers.end == u64::MAX => Some(it),

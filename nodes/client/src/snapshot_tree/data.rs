@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_protocol::snapshot::{Past, PastRead};
 use baton_protocol::{Extent, Layout};
 use bytes::Bytes;
 
@@ -86,7 +85,7 @@ impl SnapshotTree {
         }
         let layout = match self.listed_layout(file).filter(covers) {
             Some(listed) => listed,
-            None => self.ask_for_layout(file, offset, len).await?.into(),
+            None => self.client.past_layout(file.0, file.1, offset, len).await?.into(),
         };
         self.layouts.lock().put(file, layout.clone());
         Ok(layout)
@@ -96,17 +95,5 @@ impl SnapshotTree {
         let pages = self.pages.lock();
         let mut of_its_home = pages.iter().filter(|(key, _)| key.0 == (id.home(), era));
         of_its_home.find_map(|(_, page)| page.layout_of(id)).cloned().map(Arc::new)
-    }
-
-    async fn ask_for_layout(&self, (id, era): Version, offset: u64, len: u64) -> Result<Layout> {
-        let mut searched = 0;
-        loop {
-            let read = PastRead::Layout { offset, len, searched };
-            match self.client.read_past(id, era, read).await? {
-                Past::Layout(layout) if layout.covers.contains(&offset) => return Ok(layout),
-                Past::Searched(further) if further > searched => searched = further,
-                _ => return Err(Error::BadAnswer),
-            }
-        }
     }
 }

@@ -209,6 +209,7 @@ impl Album {
             .get(&snapshot.name)
             .filter(|it| it.end < NEVER && is_whole)
             .cloned();
+        self.compare_with_an_older(reader, snapshot.era, &picture).await;
         let mut pictures = self.pictures.borrow_mut();
         world().trace.count(match (pictures.contains_key(&snapshot.era), snapshot.every) {
             (true, _) => "snapshots: read again",
@@ -227,6 +228,23 @@ impl Album {
             );
         }
         Ok(picture)
+    }
+
+    async fn compare_with_an_older(&self, reader: &Actor, era: Era, picture: &Picture) -> Option<()> {
+        let is_older = |it: &Era| *it < era && self.pictures.borrow().contains_key(it);
+        let older = Vec::from_iter(self.list().await?.iter().map(|it| it.era).filter(is_older));
+        let since = *older.get(world().dice.below(older.len().max(1) as u64) as usize)?;
+        let old = self.pictures.borrow()[&since].0.clone();
+        match old.check_changes(reader, (self.volume, since..era), picture).await {
+            Ok(()) => world().trace.count("snapshots: compared"),
+            Err(error) if error.is_refusal_by_the_store() => {}
+            Err(error) => {
+                let left = self.list().await?;
+                let is_gone = [since, era].iter().any(|era| left.iter().all(|it| it.era != *era));
+                assert!(is_gone && error == Refusal::Stale.into(), "no changes: {error:?}");
+            }
+        }
+        Some(())
     }
 
     /// For when all is healed, and the live tree has been audited. Reads each snapshot once more, judges
