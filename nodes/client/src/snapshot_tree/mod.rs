@@ -35,17 +35,33 @@ type Version = (Id, Era);
 
 #[derive(Clone)]
 pub struct PastNode {
-    /// It has a number of its own, which is the same on every mount.
+    /// The upper cache knows it by this, which is the same on every mount.
+    pub number: Ino,
+    /// Its inode number is the one that it is [shown with](Shift).
     pub attr: Attr,
     version: Version,
+    shift: Shift,
+    /// The parent's `number`, and the one that it is shown with.
     parent: Ino,
+    parent_shown: Ino,
     /// The user `nobody` may search every directory on the way here from the snapshot's top.
     is_reached_by_nobody: bool,
     /// Where its last long read ended.
     read_to: Arc<AtomicU64>,
 }
 
+/// One snapshot.
+#[derive(Clone, Copy)]
+struct Within {
+    era: Era,
+    shift: Shift,
+}
+
 impl PastNode {
+    fn within(&self) -> Within {
+        Within { era: self.version.1, shift: self.shift }
+    }
+
     pub fn id(&self) -> Id {
         self.version.0
     }
@@ -71,11 +87,28 @@ pub struct SnapshotTree {
     layouts: Mutex<LruCache<Version, Arc<Layout>>>,
 }
 
-/// Each era shifts all numbers by another amount. So two are equal within a snapshot only for one inode.
+/// What one snapshot adds to all inode numbers. So two are equal within it only for one inode.
+///
+/// Programs are shown a shift that follows from the snapshot's name. Those that compare two snapshots thus never take
+/// two versions for one file. And to an incremental backup, a snapshot that is taken again under its old name has the
+/// same files as before.
+#[derive(Clone, Copy)]
+struct Shift(u64);
+
+impl Shift {
+    fn of_name(snapshot: &Name) -> Shift {
+        Shift(snapshot.hashed().0)
+    }
+
+    fn applied_to(self, entry: Entry) -> Ino {
+        let ino = if entry.id.is_volume() { entry.id.serial().wrapping_neg() } else { entry.ino.0 };
+        Ino(PREFIX << PREFIX_SHIFT | ino.wrapping_add(self.0) & !(!0 << PREFIX_SHIFT))
+    }
+}
+
+/// Each era has another shift, since what a node leads to must never change.
 fn number(entry: Entry, era: Era) -> Ino {
-    let ino = if entry.id.is_volume() { entry.id.serial().wrapping_neg() } else { entry.ino.0 };
-    let shifted = ino.wrapping_add(u64::from(era.0).wrapping_mul(ERA_STEP));
-    Ino(PREFIX << PREFIX_SHIFT | shifted & !(!0 << PREFIX_SHIFT))
+    Shift(u64::from(era.0).wrapping_mul(ERA_STEP)).applied_to(entry)
 }
 
 fn top_of(volume: Id) -> Entry {
@@ -113,9 +146,12 @@ impl SnapshotTree {
         // With one link, no program infers how many subdirectories it has.
         let inode = Inode { ino, kind: Kind::Directory, mode: 0o555, nlink: 1, ..Inode::default() };
         let new = PastNode {
+            number: ino,
             attr: inode.into(),
             version,
+            shift: Shift(0),
             parent: ino,
+            parent_shown: ino,
             is_reached_by_nobody: true,
             read_to: Arc::default(),
         };
@@ -138,7 +174,7 @@ impl SnapshotTree {
     /// The upper cache is about to be told of the node.
     pub fn remember(&self, node: &PastNode) {
         let mut nodes = self.nodes.lock();
-        let (known, times) = nodes.entry(node.attr.ino).or_insert_with(|| (node.clone(), 0));
+        let (known, times) = nodes.entry(node.number).or_insert_with(|| (node.clone(), 0));
         known.is_reached_by_nobody |= node.is_reached_by_nobody;
         *times += 1;
     }
@@ -151,18 +187,21 @@ impl SnapshotTree {
         }
     }
 
-    fn child(&self, dir: &PastNode, (entry, era): (Entry, Era), inode: &Inode) -> Result<PastNode> {
-        let (ino, version) = (number(entry, era), (entry.id, era));
-        if self.nodes.lock().get(&ino).is_some_and(|(known, _)| known.version != version) {
+    fn child(&self, dir: &PastNode, entry: Entry, within: Within, inode: &Inode) -> Result<PastNode> {
+        let (number, version) = (number(entry, within.era), (entry.id, within.era));
+        if self.nodes.lock().get(&number).is_some_and(|(known, _)| known.version != version) {
             return Err(Refusal::NameCollides.into());
         }
         let is_reached_by_nobody =
             dir.is_reached_by_nobody && self.nobody.meet(Need::Search, &dir.attr).is_ok();
-        let attr = Inode { ino, ..inode.clone() }.into();
+        let attr = Inode { ino: within.shift.applied_to(entry), ..inode.clone() }.into();
         Ok(PastNode {
+            number,
             attr,
             version,
-            parent: dir.attr.ino,
+            shift: within.shift,
+            parent: dir.number,
+            parent_shown: dir.attr.ino,
             is_reached_by_nobody,
             read_to: Arc::default(),
         })

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use baton_protocol::snapshot::{Era, Past, PastInode, PastRead};
+use baton_protocol::snapshot::{Past, PastInode, PastRead};
 use baton_protocol::{Entry, Error as Refusal, Id, Ino, Kind, Layout, Name, NameHash};
 use bytes::Bytes;
 
-use super::{PastNode, SnapshotTree, Version, number, top_of};
+use super::{PastNode, Shift, SnapshotTree, Version, Within, top_of};
 use crate::{Error, Result};
 
 /// The cookie that follows `.` and `..`. No name's hash is so small.
@@ -40,9 +40,9 @@ pub struct PastName {
 }
 
 impl PastName {
-    fn new(name: &Name, (entry, era): (Entry, Era), cookie: u64) -> PastName {
+    fn new(name: &Name, entry: Entry, shift: Shift, cookie: u64) -> PastName {
         let name = Bytes::copy_from_slice(name.as_bytes());
-        PastName { name, ino: number(entry, era), kind: entry.kind, cookie, node: None }
+        PastName { name, ino: shift.applied_to(entry), kind: entry.kind, cookie, node: None }
     }
 }
 
@@ -62,9 +62,9 @@ impl SnapshotTree {
         };
         match page.after(before).first().filter(|it| it.0 == name) {
             Some((_, it, Some(past))) => {
-                self.child(dir, (*it, dir.version.1), &past.inode).map(Some)
+                self.child(dir, *it, dir.within(), &past.inode).map(Some)
             }
-            Some((_, it, None)) => self.ask_for_child(dir, (*it, dir.version.1)).await.map(Some),
+            Some((_, it, None)) => self.ask_for_child(dir, *it, dir.within()).await.map(Some),
             None => Ok(None),
         }
     }
@@ -75,7 +75,8 @@ impl SnapshotTree {
         let (mut era, mut has_asked) = (self.eras.lock().get(&key).copied(), false);
         loop {
             if let Some(era) = era {
-                match self.ask_for_child(list, (top_of(key.0), era)).await {
+                let within = Within { era, shift: Shift::of_name(&key.1) };
+                match self.ask_for_child(list, top_of(key.0), within).await {
                     Err(Error::Refused(Refusal::Stale)) => {}
                     found => {
                         return found.map(Some).inspect(|_| _ = self.eras.lock().put(key, era));
@@ -94,7 +95,7 @@ impl SnapshotTree {
     pub async fn list(&self, dir: &PastNode, after: u64, most: usize) -> Result<Vec<PastName>> {
         let parent = match dir.is_the_list() {
             true => self.client.peek(dir.id()).await?.value.ino,
-            false => dir.parent,
+            false => dir.parent_shown,
         };
         let dots = [(".", dir.attr.ino, 1), ("..", parent, AFTER_DOTS)];
         let dots = dots.map(|(name, ino, cookie)| PastName {
@@ -110,7 +111,8 @@ impl SnapshotTree {
             let all = all.iter().map(|it| {
                 PastName::new(
                     &it.name,
-                    (top_of(dir.id()), it.era),
+                    top_of(dir.id()),
+ Shift::of_name(&it.name),
                     AFTER_DOTS + u64::from(it.era.0),
                 )
             });
@@ -118,9 +120,8 @@ impl SnapshotTree {
         }
         let page = self.page_after(dir.version, after.max(AFTER_DOTS)).await?;
         let names = page.after(after).iter().map(|(name, entry, past)| {
-            let found = (*entry, dir.version.1);
-            let node = past.as_ref().and_then(|it| self.child(dir, found, &it.inode).ok());
-            PastName { node, ..PastName::new(name, found, name.hashed().0) }
+            let node = past.as_ref().and_then(|it| self.child(dir, *entry, dir.within(), &it.inode).ok());
+            PastName { node, ..PastName::new(name, *entry, dir.shift, name.hashed().0) }
         });
         Ok(dots.into_iter().filter(follows).chain(names).take(most).collect())
     }
@@ -160,9 +161,9 @@ impl SnapshotTree {
         Ok(Arc::new(Page { names, through: resume.map_or(u64::MAX, |it| it.0) }))
     }
 
-    async fn ask_for_child(&self, dir: &PastNode, (entry, era): (Entry, Era)) -> Result<PastNode> {
-        match self.client.read_past(entry.id, era, PastRead::Inode).await? {
-            Past::Inode(past) => self.child(dir, (entry, era), &past.inode),
+    async fn ask_for_child(&self, dir: &PastNode, entry: Entry, within: Within) -> Result<PastNode> {
+        match self.client.read_past(entry.id, within.era, PastRead::Inode).await? {
+            Past::Inode(past) => self.child(dir, entry, within, &past.inode),
             _ => Err(Error::BadAnswer),
         }
     }
