@@ -1,6 +1,6 @@
 # Prometheus alerts for batonfs. Name this file under `rule_files`.
 #
-# Scrape the servers, gateways and keepers as the job `baton`, at the address of their --metrics. Scrape
+# Scrape the servers, gateways, keepers and mirrors as the job `baton`, at the address of their --metrics. Scrape
 # mounts as any other job, since render nodes come and go.
 groups:
   - name: batonfs
@@ -46,6 +46,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A scheduled snapshot of /{{ $labels.volume }} is overdue."
+
+      - alert: BatonMirrorIsOld
+        expr: baton_mirror_age_seconds > 3 * baton_mirror_interval_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror of /{{ $labels.volume }} is {{ $value | humanizeDuration }} old. Its log says why."
 
       - alert: BatonShardNotServing
         expr: max by (shard) (baton_shard_serving) == 0

@@ -12,7 +12,7 @@ use crate::snapshot::Era;
 use crate::{Entry, Id, Inode, Layout, Name, NameHash};
 
 /// A position among what a home holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Place {
     Directory,
     Name(NameHash),

@@ -77,9 +77,10 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
     assert!(root.join("usr/share/batonfs/alerts.yml").is_file());
 
     let units: Vec<_> = fs::read_dir(root.join("lib/systemd/system")).unwrap().collect();
-    assert_eq!(units.len(), 5);
+    assert_eq!(units.len(), 6);
     for unit in units {
         let unit = fs::read_to_string(unit.unwrap().path()).unwrap().replace("%l", "host");
+        let unit = unit.replace("%i", "moana");
         let setting = |name| unit.lines().find_map(|line| line.strip_prefix(name)).unwrap();
         let settings = fs::read_to_string(root.join(setting("EnvironmentFile=/"))).unwrap();
         let mut start = Command::new("sh");

@@ -287,21 +287,41 @@ fn samba_serves_a_volume_with_its_snapshots_as_previous_versions() {
 #[test]
 fn a_backup_and_its_restore_give_the_same_tree() {
     let cluster = studio("defaults");
-    let (moana, vault) = (cluster.mount(1).join("moana"), &cluster.dir().join("vault/moana"));
-    let [backup, restore] = blocks("Backing up")
-        .map(|it| it.replace("vault:", "").replace("/backup/moana", vault.to_str().unwrap()));
-    save(&cluster, "bin/backup", &backup);
-    assert!(fails(&cluster, "backup"), "the vault is not there yet");
-    run(&cluster, "mkdir vault");
-    for change in [
-        "mkdir shot; seq 99999 >shot/a; ln shot/a b; echo old >c; setfacl -m u:7:r b",
-        "rm c; ln -s b d; echo >>b",
-    ] {
-        run(&cluster, &format!("cd $other/moana; {change}; backup"));
-        assert_eq!(describe(vault), describe(&moana));
-    }
-    assert_eq!(run(&cluster, "ls /film/moana/.snapshot"), "");
-    run(&cluster, &restore);
-    assert_eq!(describe(&cluster.mount(0).join("restored")), describe(&moana));
+    let (moana, vault) = (cluster.mount(1).join("moana"), cluster.dir().join("vault"));
+    let place =
+        |it: &str| it.replace("s3://vault", "/backup").replace("/backup", vault.to_str().unwrap());
+    let [mirror, restore, changes, tar] = blocks("Backing up").map(place);
+    run(
+        &cluster,
+        "mkdir vault; cd $other/moana; mkdir shot010; seq 99999 >shot010/a; ln shot010/a b",
+    );
+    run(
+        &cluster,
+        "cd $other/moana; echo old >c; setfacl -m u:7:r b; baton snapshot create moana@monday",
+    );
+    run(&cluster, &format!("{mirror} rsync -aHAX /film/moana/.snapshot/monday/ vault/tree"));
+    run(
+        &cluster,
+        "cd $other/moana; rm c; ln -s b d; echo >>b; baton snapshot create moana@tuesday",
+    );
+    run(&cluster, &(mirror + &restore));
+    assert_eq!(
+        describe(&cluster.mount(0).join("restored")),
+        describe(&moana.join(".snapshot/tuesday"))
+    );
     assert!(run(&cluster, "getfacl -n /film/restored/b").contains("user:7:r--"));
+    run(&cluster, "cmp /film/moana/shot010.monday/a /film/moana/.snapshot/monday/b");
+    run(&cluster, &changes);
+    assert_eq!(describe(&vault.join("tree")), describe(&moana.join(".snapshot/tuesday")));
+
+    // P1106. To `tar`, a file that has changed within the present second is new.
+    save(&cluster, "bin/backup", &tar);
+    eventually("a night's archive lacks the files that have not changed", || {
+        run(&cluster, "rm -f vault/*.tar; backup");
+        !run(&cluster, "tar -tf vault/*.tar").contains("shot010/a")
+    });
+    run(
+        &cluster,
+        "rm vault/*.tar; echo >>$other/moana/b; backup; tar -tf vault/*.tar | grep shot010/a",
+    );
 }

@@ -127,7 +127,8 @@ impl Picture {
                 names.extend(after.map(|it| ((home, it.name), it.entry)));
             }
             for file in found.files.iter().filter(|it| !it.may_have_other_data()) {
-                let [old, new] = [self, later].map(|it| (&it.0[&file.id].cells, &it.0[&file.id].rest));
+                let [old, new] =
+                    [self, later].map(|it| (&it.0[&file.id].cells, &it.0[&file.id].rest));
                 assert_eq!(old, new, "{} has other data", file.id);
             }
             let files = found.files.into_iter().map(|it| (it.id, it.inode));

@@ -172,6 +172,11 @@ impl Metrics {
         self.add(name, help, Samples::One(MetricType::Gauge, value));
     }
 
+    pub fn gauge_of_volume(&mut self, name: &str, help: &str, volume: &str, value: f64) {
+        let sample = vec![(volume.into(), value)];
+        self.add(name, help, Samples::Labelled(MetricType::Gauge, "volume", sample));
+    }
+
     pub fn waits(&mut self, name: &str, help: &str, waits: Latencies) {
         self.add(name, help, Samples::Waits(waits));
     }

@@ -71,6 +71,11 @@ pub fn count(number: u64, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })
 }
 
+pub fn time(at: Timestamp) -> String {
+    let at = std::time::UNIX_EPOCH + Duration::from_nanos(at.0.max(0) as u64);
+    humantime::format_rfc3339_seconds(at).to_string()
+}
+
 pub fn age(at: Timestamp) -> String {
     let age = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
     humantime::format_duration(age).to_string()

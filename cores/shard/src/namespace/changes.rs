@@ -60,8 +60,7 @@ impl PastView<'_> {
         let mut comparison = Comparison { view: self, home, since, may_have_gained: true };
         let own = Key::Directory..Key::Directory.next();
         let directory = comparison.differences::<Inode>(own)?.changes.into_values().next();
-        let is_still =
-            directory.is_none() && self.get::<Inode>(home, Key::Directory)?.is_some();
+        let is_still = directory.is_none() && self.get::<Inode>(home, Key::Directory)?.is_some();
         let is_shallow = home.subdirectory(SERIAL_LIMIT - 1, Ino(0)).is_subtree();
         comparison.may_have_gained = !(is_still && is_shallow);
 
@@ -85,7 +84,9 @@ impl PastView<'_> {
                 Place::File(serial) => {
                     (comparison.files(serial, with_layouts, &mut answer.files)?, Place::FIRST_CHILD)
                 }
-                Place::Child(rank) => (comparison.children(rank, &mut answer.children)?, Place::End),
+                Place::Child(rank) => {
+                    (comparison.children(rank, &mut answer.children)?, Place::End)
+                }
                 Place::End => unreachable!("no place follows it"),
             };
             answer.reached = reached;

@@ -21,7 +21,7 @@ pub const SUFFIX: char = '+';
 /// Begins the name of each of the folders that blocks are spread over.
 pub const SPREAD: &str = "data/_";
 /// Holds most claims. No key can name it.
-const STAGING: &str = "_staging";
+pub const STAGING: &str = "_staging";
 /// Stands for the bytes of an object that the disk cannot read. It passes no checksum.
 const UNREADABLE: &[u8] = b"the disk cannot read this object";
 

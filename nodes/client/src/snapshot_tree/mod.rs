@@ -187,7 +187,13 @@ impl SnapshotTree {
         }
     }
 
-    fn child(&self, dir: &PastNode, entry: Entry, within: Within, inode: &Inode) -> Result<PastNode> {
+    fn child(
+        &self,
+        dir: &PastNode,
+        entry: Entry,
+        within: Within,
+        inode: &Inode,
+    ) -> Result<PastNode> {
         let (number, version) = (number(entry, within.era), (entry.id, within.era));
         if self.nodes.lock().get(&number).is_some_and(|(known, _)| known.version != version) {
             return Err(Refusal::NameCollides.into());

@@ -61,9 +61,7 @@ impl SnapshotTree {
             None => self.ask_for_names(dir.version, PastRead::Lookup(name.clone())).await?,
         };
         match page.after(before).first().filter(|it| it.0 == name) {
-            Some((_, it, Some(past))) => {
-                self.child(dir, *it, dir.within(), &past.inode).map(Some)
-            }
+            Some((_, it, Some(past))) => self.child(dir, *it, dir.within(), &past.inode).map(Some),
             Some((_, it, None)) => self.ask_for_child(dir, *it, dir.within()).await.map(Some),
             None => Ok(None),
         }
@@ -112,7 +110,7 @@ impl SnapshotTree {
                 PastName::new(
                     &it.name,
                     top_of(dir.id()),
- Shift::of_name(&it.name),
+                    Shift::of_name(&it.name),
                     AFTER_DOTS + u64::from(it.era.0),
                 )
             });
@@ -120,7 +118,8 @@ impl SnapshotTree {
         }
         let page = self.page_after(dir.version, after.max(AFTER_DOTS)).await?;
         let names = page.after(after).iter().map(|(name, entry, past)| {
-            let node = past.as_ref().and_then(|it| self.child(dir, *entry, dir.within(), &it.inode).ok());
+            let node =
+                past.as_ref().and_then(|it| self.child(dir, *entry, dir.within(), &it.inode).ok());
             PastName { node, ..PastName::new(name, *entry, dir.shift, name.hashed().0) }
         });
         Ok(dots.into_iter().filter(follows).chain(names).take(most).collect())
@@ -161,7 +160,12 @@ impl SnapshotTree {
         Ok(Arc::new(Page { names, through: resume.map_or(u64::MAX, |it| it.0) }))
     }
 
-    async fn ask_for_child(&self, dir: &PastNode, entry: Entry, within: Within) -> Result<PastNode> {
+    async fn ask_for_child(
+        &self,
+        dir: &PastNode,
+        entry: Entry,
+        within: Within,
+    ) -> Result<PastNode> {
         match self.client.read_past(entry.id, within.era, PastRead::Inode).await? {
             Past::Inode(past) => self.child(dir, entry, within, &past.inode),
             _ => Err(Error::BadAnswer),

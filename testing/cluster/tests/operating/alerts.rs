@@ -51,8 +51,12 @@ fn every_metric_that_a_document_or_a_rule_names_exists() {
 
     let cluster = watched(Cluster::builder().servers(1).mounts(1).gateways(1).keepers(3).tls());
     cluster.baton(&["volume", "create", "/moana", "--quota=1GiB", "--files=9", "--keep=daily=1"]);
+    let mut mirror = cluster.command(&["mirror", "moana", "--every=1h", "--log-format=json"]);
+    mirror.args(["--metrics=127.0.0.1:0", "--metrics-open"]).arg(cluster.dir().join("vault"));
+    cluster.spawn("mirror", mirror);
+    eventually("the mirror is whole", || cluster.log("mirror").contains("Copied"));
     eventually("every one of them is served", || {
-        let scrapes = ["server-0", "gateway-0", "keeper-0", "mount-0"]
+        let scrapes = ["server-0", "gateway-0", "keeper-0", "mount-0", "mirror"]
             .map(|it| get(&cluster, it, "/metrics").1);
         let samples = scrapes.iter().flat_map(|it| it.lines()).filter(|it| !it.starts_with('#'));
         let served: BTreeSet<_> = samples.flat_map(metrics_in).collect();

@@ -1,4 +1,4 @@
-//! The life of snapshots on RADOS and S3, from their taking to the return of their space.
+//! The life of snapshots on RADOS and S3, from their taking, through a mirror, to the return of their space.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 
 use crate::{CEPH, MIB, noise, publish};
 
-fn snapshots_keep_their_blocks_until_they_are_deleted_or_expire(url: &str) {
+fn snapshots_keep_their_blocks_until_they_are_deleted_or_expire(url: &str, vault: &str) {
     let cluster = crate::on(url).gateways(1).start();
     let runtime = &Clients::of(&cluster).runtime;
     let store = runtime.block_on(baton_store::open(url)).unwrap();
@@ -48,22 +48,34 @@ fn snapshots_keep_their_blocks_until_they_are_deleted_or_expire(url: &str) {
     assert_eq!((describe(&by_hand), describe(&scheduled)), (first.clone(), second));
 
     cluster.baton(&["volume", "set", "moana", "--keep", "1s=1"]);
+    cluster.baton(&["mirror", "moana", vault, "--no-snapshot", "--keep", "daily=1"]);
     eventually("only the first has blocks", || !scheduled.exists() && blocks().len() == 3);
     assert_eq!(describe(&ours.join(".snapshot/first")), first);
     cluster.baton(&["fsck", "--deep"]);
     cluster.baton(&["snapshot", "delete", "moana@first"]);
     eventually("no block is left", || blocks().is_empty());
+
+    cluster.baton(&["restore", &format!("{vault}@first"), "/restored"]);
+    assert_eq!(describe(&cluster.mount(0).join("restored")), first);
+    cluster.baton(&["mirror", "moana", vault]);
+    let mirror = runtime.block_on(baton_store::open(vault)).unwrap();
+    let left: Vec<_> = runtime.block_on(mirror.list("data/").try_collect()).unwrap();
+    assert!(left.iter().map(|it| it.size).sum::<u64>() < MIB as u64, "{left:?}");
 }
 
 #[test]
 fn snapshots_come_and_go_on_rados() {
     let (metadata, data) = (CEPH.rados_url("metadata"), CEPH.rados_url("blocks"));
-    snapshots_keep_their_blocks_until_they_are_deleted_or_expire(&format!(
-        "{metadata},data={data}"
-    ));
+    snapshots_keep_their_blocks_until_they_are_deleted_or_expire(
+        &format!("{metadata},data={data}"),
+        &CEPH.rados_url("blocks/vault"),
+    );
 }
 
 #[test]
 fn snapshots_come_and_go_on_s3() {
-    snapshots_keep_their_blocks_until_they_are_deleted_or_expire(&CEPH.s3_url("metadata/film"));
+    snapshots_keep_their_blocks_until_they_are_deleted_or_expire(
+        &CEPH.s3_url("metadata/film"),
+        &CEPH.s3_url("metadata/vault"),
+    );
 }

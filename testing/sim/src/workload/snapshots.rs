@@ -230,7 +230,12 @@ impl Album {
         Ok(picture)
     }
 
-    async fn compare_with_an_older(&self, reader: &Actor, era: Era, picture: &Picture) -> Option<()> {
+    async fn compare_with_an_older(
+        &self,
+        reader: &Actor,
+        era: Era,
+        picture: &Picture,
+    ) -> Option<()> {
         let is_older = |it: &Era| *it < era && self.pictures.borrow().contains_key(it);
         let older = Vec::from_iter(self.list().await?.iter().map(|it| it.era).filter(is_older));
         let since = *older.get(world().dice.below(older.len().max(1) as u64) as usize)?;

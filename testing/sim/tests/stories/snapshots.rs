@@ -52,7 +52,9 @@ fn random_runs_with_snapshots_keep_every_promise_and_leave_nothing_behind() {
             "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --snapshots --trace {seed}"
         );
     }
-    for path in ["taken", "deleted", "read again", "compared", "read of a schedule", "answers judged"] {
+    for path in
+        ["taken", "deleted", "read again", "compared", "read of a schedule", "answers judged"]
+    {
         assert!(campaign.counts.contains_key(&*format!("snapshots: {path}")), "never {path}");
     }
 }

@@ -1,5 +1,6 @@
 //! The commands that work on a whole tree, without a mount and with many requests at once.
 
+pub mod changes;
 mod confinement;
 pub mod du;
 mod faults;
@@ -7,6 +8,7 @@ pub mod import;
 mod jobs;
 mod leases;
 mod place;
+pub mod restore;
 pub mod rm;
 mod seen;
 mod trail;

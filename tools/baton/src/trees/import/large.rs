@@ -2,7 +2,6 @@
 //!
 //! Nothing that is in a copy already is believed. It is kept as far as it equals the source.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::source::{self, Attrs, Item, blocking};
+use super::source::{Attrs, Data, Directory, Item, blocking};
 
 /// The copy is synced and verified after this many pieces, of up to a window each.
 const STRETCH: usize = 256;
@@ -45,17 +44,13 @@ impl Copier {
         Ok(self.memory.acquire_many(bytes.min(WINDOW) as u32).await?)
     }
 
-    pub async fn open(dir: &Arc<OwnedFd>, item: &Item) -> Result<Arc<std::fs::File>> {
+    pub async fn open(dir: &Arc<dyn Directory>, item: &Item) -> Result<Arc<dyn Data>> {
         let (dir, item) = (dir.clone(), item.clone());
-        blocking(move || item.open(&dir).map(Arc::new)).await
+        blocking(move || dir.open(&item)).await
     }
 
     /// Copies the data that it lacks.
-    pub async fn fill(
-        &self,
-        (source, attrs): (&Arc<std::fs::File>, &Attrs),
-        copy: &File,
-    ) -> Result<()> {
+    pub async fn fill(&self, (source, attrs): (&Arc<dyn Data>, &Attrs), copy: &File) -> Result<()> {
         let mut offset = 0;
         if copy.attr().await?.value.size > 0 {
             offset = self.equal_up_to((source, attrs), copy).await?;
@@ -77,7 +72,7 @@ impl Copier {
 
     async fn next_piece(
         &self,
-        (source, attrs): (&Arc<std::fs::File>, &Attrs),
+        (source, attrs): (&Arc<dyn Data>, &Attrs),
         offset: u64,
     ) -> Result<Option<(Piece, Bytes, SemaphorePermit<'_>)>> {
         if offset >= attrs.len() {
@@ -88,7 +83,7 @@ impl Copier {
         let describe = |(offset, data): (u64, Bytes)| {
             (Piece { offset, len: data.len(), hash: blake3::hash(&data) }, data)
         };
-        let read = blocking(move || Ok(source::next_data(&source, offset, version)?.map(describe)));
+        let read = blocking(move || Ok(source.next_data(offset, version)?.map(describe)));
         Ok(read.await?.map(|(piece, data)| (piece, data, room)))
     }
 
@@ -122,13 +117,13 @@ impl Copier {
     }
 
     /// Compares every byte of two files of one size.
-    pub async fn is_equal(&self, source: (&Arc<std::fs::File>, &Attrs), copy: Id) -> Result<bool> {
+    pub async fn is_equal(&self, source: (&Arc<dyn Data>, &Attrs), copy: Id) -> Result<bool> {
         let copy = self.client.open(copy, Access::Read);
         Ok(self.equal_up_to(source, &copy).await? == source.1.len())
     }
 
     /// Where the first piece or hole begins that the copy has not.
-    async fn equal_up_to(&self, source: (&Arc<std::fs::File>, &Attrs), copy: &File) -> Result<u64> {
+    async fn equal_up_to(&self, source: (&Arc<dyn Data>, &Attrs), copy: &File) -> Result<u64> {
         let mut offset = 0;
         loop {
             let piece = self.next_piece(source, offset).await?.map(|(piece, ..)| piece);

@@ -1,13 +1,13 @@
 //! The source can be, or contain, a mount of the very file system that gets the copy. An import must then neither
 //! read its own copy, which would never end, nor write into its source.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use baton_fuse::Identity;
 use baton_protocol::Entry;
 
+use super::source::Directory;
 use crate::landing;
 use crate::trees::trail::Trail;
 
@@ -28,7 +28,8 @@ impl Origin {
     }
 
     /// The trail ends with the `copy`.
-    pub fn enter(mut self, source: &OwnedFd, copy: Entry, trail: &Trail) -> Result<Origin> {
+    pub fn enter(mut self, source: &dyn Directory, copy: Entry, trail: &Trail) -> Result<Origin> {
+        let Some(source) = source.descriptor() else { return Ok(self) };
         let mount = Some(landing::mount_of(source)?);
         if std::mem::replace(&mut self.mount, mount) != mount {
             let entrance = landing::identity_of(source)?;

@@ -6,7 +6,6 @@
 //! Any other copy is whole from its birth, and has a **spare** name, which is drawn at random. A part takes
 //! such a name before it gets its attributes, so a part with a mode is never an import's.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use baton_protocol::{
     Entry, Error as Refusal, Id, Inode, Kind, Lock, LockKind, LockMode, Name, NameHash, NewInode,
 };
 
-use super::source;
+use super::source::{self, Directory};
 use crate::trees::faults::unless_gone;
 use crate::trees::place::{leads_to, remove_exactly};
 
@@ -75,7 +74,7 @@ impl Staging {
     /// Makes the file's part, or takes over the one that an earlier import has left.
     pub async fn part(
         &self,
-        (source, dir): (&Arc<OwnedFd>, Id),
+        (source, dir): (&Arc<dyn Directory>, Id),
         real_name: &[u8],
         new: NewInode,
     ) -> Result<Part> {
@@ -148,7 +147,7 @@ impl Staging {
     }
 
     /// Removes what interrupted imports have left in a directory that is now complete.
-    pub async fn sweep(&self, source: &Arc<OwnedFd>, dir: Id) -> Result<()> {
+    pub async fn sweep(&self, source: &Arc<dyn Directory>, dir: Id) -> Result<()> {
         let mut next = Some(NameHash::default());
         while let Some(after) = next {
             let scanned = self.client.scan(dir, after).await?;

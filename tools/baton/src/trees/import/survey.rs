@@ -3,14 +3,13 @@
 //! A name that is missing must become a link to such a copy, wherever that is. If it got a copy of its own, the
 //! other names could join it only by replacing what they lead to.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use anyhow::Result;
 use baton_client::Client;
 use baton_protocol::{Id, Kind, NameHash};
 
-use super::source::{Attrs, Item, blocking};
+use super::source::{Directory, Item, blocking};
 use crate::trees::faults::unless_gone;
 use crate::trees::jobs::Work;
 use crate::trees::seen::Seen;
@@ -22,8 +21,8 @@ pub struct Survey {
 }
 
 pub enum Job {
-    List(Arc<OwnedFd>, Id, NameHash),
-    Enter(Arc<OwnedFd>, Box<Item>, Id),
+    List(Arc<dyn Directory>, Id, NameHash),
+    Enter(Arc<dyn Directory>, Box<Item>, Id),
 }
 
 /// Whatever cannot be read in the source is left for the import itself to report.
@@ -33,8 +32,8 @@ impl Work for Survey {
     async fn work(&self, job: Job) -> Result<Vec<Job>> {
         let (source, copy, after) = match job {
             Job::List(source, copy, after) => (source, copy, after),
-            Job::Enter(above, item, copy) => match blocking(move || item.open(&above)).await {
-                Ok(source) => (Arc::new(source.into()), copy, NameHash::default()),
+            Job::Enter(above, item, copy) => match blocking(move || above.enter(&item)).await {
+                Ok(source) => (source, copy, NameHash::default()),
                 Err(_) => return Ok(Vec::new()),
             },
         };
@@ -42,7 +41,7 @@ impl Work for Survey {
         let rest = scanned.goes_on_after().map(|after| Job::List(source.clone(), copy, after));
         let (mut more, dir) = (Vec::from_iter(rest), source.clone());
         let pairs = scanned.found.into_iter();
-        let pairs = pairs.filter_map(move |it| Some((Attrs::read(&dir, Some(&it.name)).ok()?, it)));
+        let pairs = pairs.filter_map(move |it| Some((dir.attrs(Some(&it.name)).ok()?, it)));
         for (attrs, there) in blocking(|| Ok(Vec::from_iter(pairs))).await? {
             if [attrs.new.kind, there.entry.kind] == [Kind::Directory; 2] {
                 let item = Box::new(Item { name: there.name, attrs });

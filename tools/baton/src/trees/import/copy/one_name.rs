@@ -133,7 +133,7 @@ impl Import {
             return Ok(self.client.link(dir.copy.id, name, copy).await.map(|_| copy)?);
         }
         let (source, read) = (dir.source.clone(), item.clone());
-        let mut whole = blocking(move || read.read_whole(&source)).await?;
+        let mut whole = blocking(move || read.read_whole(&*source)).await?;
         whole.name = name.clone();
         self.make(dir, std::slice::from_ref(item), vec![whole]).await?.remove(0)
     }

@@ -1,0 +1,99 @@
+//! Prints changes as they are found, since there may be too many to keep.
+
+use std::io::{BufWriter, Stdout, Write};
+
+use anyhow::Result;
+use baton_protocol::{Kind, Name};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::json;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Style {
+    Lines,
+    Null,
+    Json,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verb {
+    Added,
+    Modified,
+    Removed,
+}
+
+pub struct Printer {
+    style: Style,
+    /// What a report in JSON begins with.
+    opening: String,
+    state: Mutex<State>,
+}
+
+struct State {
+    out: BufWriter<Stdout>,
+    /// By verb.
+    counts: [u64; 3],
+}
+
+/// On one line, whatever its bytes are.
+fn escaped(path: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in path.utf8_chunks() {
+        for letter in chunk.valid().chars() {
+            match letter.is_control() || letter == '\\' {
+                true => text.extend(letter.escape_default()),
+                false => text.push(letter),
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
+}
+
+impl Printer {
+    pub fn new(style: Style, from: &Name, to: &Name) -> Printer {
+        let opening = format!(r#"{{"from":{},"to":{},"changes":["#, json!(from), json!(to));
+        let state = State { out: BufWriter::new(std::io::stdout()), counts: [0; 3] };
+        Printer { style, opening, state: state.into() }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.state.lock().counts.iter().sum()
+    }
+
+    /// The top's path is empty.
+    pub fn print(&self, verb: Verb, path: &[u8], kind: Kind) -> Result<()> {
+        let State { out, counts } = &mut *self.state.lock();
+        let (path, is_first) = (if path.is_empty() { b"." } else { path }, *counts == [0; 3]);
+        counts[verb as usize] += 1;
+        match self.style {
+            Style::Null => out.write_all(&[path, b"\0"].concat())?,
+            Style::Lines => {
+                let slash = if kind == Kind::Directory { "/" } else { "" };
+                writeln!(out, "{} {}{slash}", ["+", "M", "-"][verb as usize], escaped(path))?
+            }
+            Style::Json => {
+                // As for names, it is a string unless it is not UTF-8.
+                let path = str::from_utf8(path).map_or_else(|_| json!(path), |it| json!(it));
+                let change =
+                    json!({ "change": verb, "path": path, "directory": kind == Kind::Directory });
+                write!(out, "{}{change}", if is_first { &self.opening } else { "," })?
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(&self) -> Result<()> {
+        let State { out, counts } = &mut *self.state.lock();
+        if self.style == Style::Json {
+            let (opening, [added, modified, removed]) =
+                (if *counts == [0; 3] { &*self.opening } else { "" }, counts);
+            writeln!(
+                out,
+                r#"{opening}],"added":{added},"modified":{modified},"removed":{removed}}}"#
+            )?;
+        }
+        Ok(out.flush()?)
+    }
+}

@@ -1,0 +1,349 @@
+//! `baton restore`. It is an import whose source is a snapshot in a mirror.
+
+use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_mirror::{Head, Image, Kept, Stretch, Vault, Verified};
+use baton_protocol::{Entry, Id, Inode, Kind, Name, NameHash, NewInode, WINDOW};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_json::json;
+use tokio::runtime::Handle;
+
+use super::import::source::{Attrs, Data, Directory, Item, Listing, Version};
+use super::import::{self, Copying, Source};
+use super::place::Place;
+use crate::output::{self, Output, bytes, count, table, time};
+use crate::{schedule, snapshot};
+
+const LISTED_AT_ONCE: usize = 512;
+
+/// Bring a snapshot back from a mirror, with owners, modes, times, links, holes, ACLs and attributes, and verify it
+///
+/// It needs nothing of the file system that was mirrored. Run it again to go on after an interruption. It removes
+/// nothing that the snapshot lacks.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton restore s3://vault/moana --list\n  \
+    baton restore s3://vault/moana@tuesday /moana2\n  \
+    baton restore s3://vault/moana /moana/shot010 --only shot010")]
+#[command(mut_arg("one_file_system", |it| it.hide(true)))]
+pub struct Args {
+    /// The mirror, and a snapshot's name or the time that --list shows. Without one, the newest
+    #[arg(value_name = "URL[@SNAPSHOT]")]
+    mirror: String,
+    /// What becomes its copy: from the file system's root, or inside one of this machine's mounts
+    #[arg(required_unless_present_any = ["list", "verify"])]
+    path: Option<String>,
+    /// Restore only this file or directory, given from the volume's top
+    #[arg(long, value_name = "PATH", requires = "path")]
+    only: Option<PathBuf>,
+    /// Show the mirror's snapshots, and restore nothing
+    #[arg(long, conflicts_with_all = ["path", "verify", "only"])]
+    list: bool,
+    /// Read and check all of the snapshot, or without one all of the mirror, and restore nothing
+    #[arg(long, conflicts_with_all = ["path", "only"])]
+    verify: bool,
+    #[command(flatten)]
+    copying: Copying,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let typed = args.mirror.trim_end_matches('/');
+    let parts =
+        typed.rsplit_once('@').filter(|it| !it.1.contains('/') && !Path::new(typed).is_dir());
+    let (url, wanted) = parts.map_or((&*args.mirror, None), |(url, name)| (url, Some(name)));
+    let none = || format!("{url} is no mirror; `baton mirror` makes one");
+    let place = baton_store::absolute_url(url)?;
+    ensure!(!place.starts_with('/') || baton_store::is_directory_store(place.as_ref()), none());
+    let vault = Vault::new(baton_store::open(url).await?);
+    let head = vault.head().await.with_context(|| url.to_owned())?.with_context(none)?;
+    if args.list {
+        list(&head, &args.copying.output);
+        return Ok(());
+    }
+    let is_wanted = |it: &&Kept| {
+        wanted.is_none_or(|name| {
+            name.as_bytes() == it.taken.name.as_bytes() || name == time(it.taken.at)
+        })
+    };
+    let snapshot = head.snapshots.iter().rfind(is_wanted).with_context(|| match wanted {
+        Some(name) => format!("{url} has no snapshot {name}; --list shows them"),
+        None => format!("{url} has no whole snapshot yet; let `baton mirror` finish"),
+    })?;
+    let read = if args.verify && wanted.is_none() {
+        &head.snapshots[..]
+    } else {
+        std::slice::from_ref(snapshot)
+    };
+    let outcome = match &args.path {
+        None => verify(&vault, read, &args.copying.output).await,
+        Some(path) => {
+            let (image, only) =
+                (Image::new(vault.clone(), snapshot), args.only.unwrap_or_default());
+            let shown = PathBuf::from(format!("{}@{}", head.source.name, snapshot.taken.name));
+            let id = resolve(&image, head.source.volume, &only).await;
+            let id = id.with_context(|| format!("{} in {}", only.display(), shown.display()))?;
+            let place = args.copying.place(path).await?;
+            if snapshot.taken.unflushed > 0 {
+                complain!(
+                    "baton: in {}, {}",
+                    shown.display(),
+                    snapshot::note(snapshot.taken.unflushed)
+                );
+            }
+            let top =
+                Folder { image, runtime: Handle::current(), id: head.source.volume, lone: None };
+            let source =
+                source_for(&place, top, id, shown.join(only.strip_prefix("/").unwrap_or(&only)));
+            import::copy_in(source, &place, &args.copying, "Restored").await
+        }
+    };
+    if outcome.is_err()
+        && let Ok(Some(now)) = vault.head().await
+        && let Some(gone) = read.iter().find(|it| !now.snapshots.contains(it))
+    {
+        bail!(
+            "the mirror has dropped @{} meanwhile, which explains any object that is missing",
+            gone.taken.name
+        );
+    }
+    outcome
+}
+
+fn list(head: &Head, output: &Output) {
+    let all = || head.snapshots.iter().map(|it| &it.taken);
+    let snapshots =
+        all().map(|it| json!({ "name": it.name, "taken": time(it.at), "unflushed": it.unflushed }));
+    let keep = if head.keep.0.is_empty() { "all".into() } else { schedule::show(&head.keep) };
+    let unfinished = head.unfinished.as_ref().map(|it| &it.taken.name);
+    let (volume, snapshots) = (&head.source.name, Vec::from_iter(snapshots));
+    let report =
+        json!({ "volume": volume, "snapshots": snapshots, "keep": keep, "unfinished": unfinished });
+    output.print(&report, || {
+        let rows = all().map(|it| [it.name.to_string(), time(it.at), snapshot::note(it.unflushed)]);
+        let unfinished = unfinished.map(|it| format!(" Its copy of {it} is not finished."));
+        let listed = table(["SNAPSHOT", "TAKEN", ""], rows);
+        format!("{listed}It mirrors /{volume}, and keeps {keep}.{}", unfinished.unwrap_or_default())
+    });
+}
+
+async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()> {
+    let (found, bar) = (Verified::default(), output::counter("objects read"));
+    let show = async {
+        loop {
+            bar.set_position(found.objects.load(Relaxed));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = baton_mirror::verify(vault, snapshots, &found) => outcome,
+        never = show => never,
+    };
+    bar.finish_and_clear();
+    outcome?;
+    let (objects, broken) = (found.objects.into_inner(), found.broken.into_inner());
+    let (faults, read) = (found.faults.into_inner(), vault.bytes_read.load(Relaxed));
+    let report = json!({
+        "sound": broken == 0, "snapshots": snapshots.len(), "objects": objects, "bytes": read,
+        "broken": broken, "faults": faults,
+    });
+    output.print(&report, || {
+        format!(
+            "{}Read {} in {}, with {}.{}",
+            String::from_iter(faults.iter().map(|it| format!("{it}\n"))),
+            count(snapshots.len() as u64, "snapshot", "snapshots"),
+            count(objects, "object", "objects"),
+            bytes(read),
+            if broken == 0 { " All is sound." } else { "" }
+        )
+    });
+    ensure!(
+        broken == 0,
+        "broken objects: {broken}; put them back, or begin a new mirror in an empty store"
+    );
+    Ok(())
+}
+
+/// It follows no symbolic link.
+async fn resolve(image: &Image, top: Id, path: &Path) -> Result<Id> {
+    let mut id = top;
+    for step in path.components().filter(|it| !matches!(it, Component::RootDir | Component::CurDir))
+    {
+        let name = Name::new(step.as_os_str().as_bytes()).context("it is no plain path")?;
+        ensure!(id.is_directory(), "what leads to {name} is not a directory");
+        let found = image.lookup(id, &name).await?;
+        id = found
+            .with_context(|| format!("there is no {name}; give a path from the volume's top"))?
+            .id;
+    }
+    Ok(id)
+}
+
+fn source_for(place: &Place, top: Folder, id: Id, mut path: PathBuf) -> Result<Source> {
+    if id.is_directory() {
+        return Ok(Source {
+            top: Arc::new(Folder { id, ..top }),
+            path: path.into(),
+            is_only_its_names: false,
+        });
+    }
+    let named = place
+        .object
+        .named
+        .clone()
+        .filter(|_| place.object.entry.is_none_or(|it| it.kind != Kind::Directory));
+    let (_, name) = named.with_context(|| {
+        format!(
+            "{} is a directory, and {} is not; give the file's new path",
+            place.object.shown(),
+            path.display()
+        )
+    })?;
+    path.pop();
+    let top = Arc::new(Folder { lone: Some(Lone { name, id }), ..top });
+    Ok(Source { top, path: path.into(), is_only_its_names: true })
+}
+
+/// A directory of the snapshot.
+#[derive(Clone)]
+struct Folder {
+    image: Image,
+    runtime: Handle,
+    id: Id,
+    /// It is shown with this one name instead of its own.
+    lone: Option<Lone>,
+}
+
+#[derive(Clone)]
+struct Lone {
+    name: Name,
+    id: Id,
+}
+
+impl Folder {
+    fn lookup(&self, name: &Name) -> Result<Option<Id>> {
+        Ok(match &self.lone {
+            Some(lone) => (lone.name == *name).then_some(lone.id),
+            None => {
+                self.runtime.block_on(self.image.lookup(self.id, name))?.map(|Entry { id, .. }| id)
+            }
+        })
+    }
+
+    fn id_of(&self, name: &Name) -> Result<Id> {
+        self.lookup(name)?.context("the mirror lacks it")
+    }
+}
+
+impl Directory for Folder {
+    fn attrs(&self, name: Option<&Name>) -> Result<Attrs> {
+        let id = name.map_or(Ok(self.id), |it| self.id_of(it))?;
+        let Inode {
+            ino,
+            kind,
+            mode,
+            uid,
+            gid,
+            nlink,
+            rdev,
+            size,
+            atime,
+            mtime,
+            ctime,
+            target,
+            xattrs,
+            ..
+        } = self.runtime.block_on(self.image.inode(id))?;
+        Ok(Attrs {
+            new: NewInode { kind, mode, uid, gid, rdev, target, xattrs, rules: None },
+            version: Version { device: 0, ino: ino.0, size, mtime },
+            atime,
+            ctime,
+            has_other_names: kind != Kind::Directory && nlink > 1 && self.lone.is_none(),
+            has_foreign_xattrs: false,
+        })
+    }
+
+    fn has(&self, name: &Name) -> Result<bool> {
+        Ok(self.lookup(name)?.is_some())
+    }
+
+    fn list(&self) -> Result<Listing> {
+        if let Some(lone) = &self.lone {
+            return Ok(Box::new([Ok(lone.name.clone())].into_iter()));
+        }
+        let (Folder { image, runtime, id, .. }, mut after) = (self.clone(), Some(NameHash(0)));
+        let pages = std::iter::from_fn(move || {
+            Some(match runtime.block_on(image.names(id, after.take()?, LISTED_AT_ONCE)) {
+                Ok(page) => {
+                    after = page.get(LISTED_AT_ONCE - 1).map(|it| it.name.hashed());
+                    Vec::from_iter(page.into_iter().map(|it| Ok(it.name)))
+                }
+                Err(error) => vec![Err(error)],
+            })
+        });
+        Ok(Box::new(pages.flatten()))
+    }
+
+    fn enter(&self, subdirectory: &Item) -> Result<Arc<dyn Directory>> {
+        Ok(Arc::new(Folder { id: self.id_of(&subdirectory.name)?, ..self.clone() }))
+    }
+
+    fn open(&self, file: &Item) -> Result<Arc<dyn Data>> {
+        let (image, runtime) = (self.image.clone(), self.runtime.clone());
+        Ok(Arc::new(File { image, runtime, id: self.id_of(&file.name)?, unread: Mutex::default() }))
+    }
+
+    fn read_small(&self, file: &Item) -> Result<Vec<u8>> {
+        let mut data = vec![0; file.attrs.len() as usize];
+        for it in self.runtime.block_on(self.image.window_from(self.id_of(&file.name)?, 0))? {
+            let part = data.get_mut(it.offset as usize..it.end() as usize);
+            part.context("it has bytes beyond its size")?.copy_from_slice(&it.bytes);
+        }
+        Ok(data)
+    }
+
+    fn descriptor(&self) -> Option<&OwnedFd> {
+        None
+    }
+}
+
+struct File {
+    image: Image,
+    runtime: Handle,
+    id: Id,
+    unread: Mutex<Unread>,
+}
+
+/// The rest of the window that was read last.
+#[derive(Default)]
+struct Unread {
+    from: u64,
+    stretches: VecDeque<Stretch>,
+}
+
+impl Data for File {
+    fn next_data(&self, offset: u64, _: Version) -> Result<Option<(u64, Bytes)>> {
+        let mut unread = self.unread.lock();
+        let mut window = offset.div_ceil(WINDOW);
+        if unread.from != offset {
+            (window, *unread) = (offset / WINDOW, Unread::default());
+        }
+        while unread.stretches.is_empty() {
+            let stretches = self.runtime.block_on(self.image.window_from(self.id, window))?;
+            let Some(last) = stretches.last() else { return Ok(None) };
+            window = last.end().div_ceil(WINDOW);
+            unread.stretches.extend(stretches.into_iter().filter(|it| it.end() > offset));
+        }
+        let next = unread.stretches.pop_front().expect("it has one");
+        unread.from = next.end();
+        let start = offset.max(next.offset);
+        Ok(Some((start, next.bytes.slice((start - next.offset) as usize..))))
+    }
+}
