@@ -85,20 +85,19 @@ impl InodeProbe {
         self.probers.probe(Some(file), open)
     }
 
-    /// Sets the offset of another thread's descriptor, if that still leads to this file.
-    pub fn set_offset(
+    /// A copy of another thread's descriptor, if that still leads to this file. It shares the offset.
+    pub fn borrow(
         &self,
         (process, thread): (u32, u32),
         descriptor: i32,
         file: NodeId,
-        offset: u64,
-    ) -> Result<(), Errno> {
+    ) -> Result<OwnedFd, Errno> {
         let open = |id, flags| pidfd_open(Pid::from_raw(id as i32).ok_or(Errno::SRCH)?, flags);
         // Before Linux 6.9 only a process's first thread can be asked, which may have ended.
         let holder = open(thread, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD))
             .or_else(|_| open(process, PidfdFlags::empty()))?;
         let copy = pidfd_getfd(holder, descriptor, PidfdGetfdFlags::empty())?;
-        rustix::fs::seek(self.if_it_is(file, copy)?.0, SeekFrom::Start(offset)).map(drop)
+        self.if_it_is(file, copy).map(|it| it.0)
     }
 
     /// Any directory of the file system will do. The side door is the slower way to one.

@@ -5,11 +5,10 @@
 //! The pages of files that are merely open are dropped, since they could be mapped at any time.
 
 use std::ffi::CStr;
-use std::io::Write;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use rustix::fs::{Advice, CWD, Mode, OFlags, RawDir, fadvise, openat};
+use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, RawDir, StatxFlags, fadvise, openat, statx};
 use rustix::io::Errno;
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Signal, getpid, pidfd_getfd, pidfd_open, pidfd_send_signal,
@@ -18,20 +17,41 @@ use rustix::process::{
 use crate::attach::device_of;
 use crate::sys;
 
+/// The files of one mount, as links in `/proc` lead to them.
+#[derive(Clone, Copy)]
+pub(crate) struct Files {
+    pub device: (u32, u32),
+    /// That of its file handles, if the files that an overlay shows count too. To find those may wait for another mount.
+    pub generation: Option<u32>,
+}
+
+impl Files {
+    /// An overlay hides the device. But its handle ends with that of the file beneath, and it passes a `stat` on.
+    fn have(self, dir: BorrowedFd, link: &CStr) -> bool {
+        let ask = || statx(dir, link, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+        let lies_beneath = |generation| {
+            sys::generation_under_overlay(dir, link) == Some(generation)
+                && ask().err() == Some(Errno::NOTCONN)
+        };
+        device_of(dir, link) == Ok(self.device) || self.generation.is_some_and(lies_beneath)
+    }
+}
+
 /// Goes through all processes once, and returns whether it has met no page. `is_ours` says whether
 /// the file system still exists: after that, its device's number may be another mount's.
-pub(crate) fn sweep(device: (u32, u32), is_ours: impl Fn() -> bool) -> bool {
-    let (mut mark, mut is_clean) = ([0; 24], true);
-    _ = write!(&mut mark[..], " {:02x}:{:02x} ", device.0, device.1);
-    let mark = CStr::from_bytes_until_nul(&mark).unwrap_or_default().to_bytes();
-    for_each_number(CWD, c"/proc", |proc, name, number| {
-        let pid = Pid::from_raw(number).filter(|it| *it != getpid()).ok_or(Errno::SRCH)?;
+pub(crate) fn sweep(files: Files, is_ours: impl Fn() -> bool) -> bool {
+    let mut is_clean = true;
+    for_each_entry(CWD, c"/proc", |proc, name| {
+        let pid = Pid::from_raw(number(name)?).filter(|it| *it != getpid()).ok_or(Errno::SRCH)?;
         let (process, dir) = (pidfd_open(pid, PidfdFlags::empty())?, open(proc, name)?);
         // Its first thread may have ended, and then shows no mappings.
         let mut maps_a_file = None;
-        for_each_number(dir.as_fd(), c"task", |tasks, name, _| {
+        for_each_entry(dir.as_fd(), c"task", |_, thread| {
             if maps_a_file.is_none() {
-                maps_a_file = has_a_line_with(open(open(tasks, name)?.as_fd(), c"maps")?, mark);
+                for_each_entry(open(proc, thread)?.as_fd(), c"map_files", |mappings, name| {
+                    maps_a_file = Some(maps_a_file == Some(true) || files.have(mappings, name));
+                    Ok(())
+                });
             }
             Ok(())
         });
@@ -39,9 +59,9 @@ pub(crate) fn sweep(device: (u32, u32), is_ours: impl Fn() -> bool) -> bool {
             is_clean = false;
             return pidfd_send_signal(&process, Signal::KILL);
         }
-        for_each_number(dir.as_fd(), c"fd", |descriptors, name, number| {
-            if device_of(descriptors, name)? == device && is_ours() {
-                let file = pidfd_getfd(&process, number, PidfdGetfdFlags::empty())?;
+        for_each_entry(dir.as_fd(), c"fd", |descriptors, name| {
+            if files.have(descriptors, name) && is_ours() {
+                let file = pidfd_getfd(&process, number(name)?, PidfdGetfdFlags::empty())?;
                 // This leaves a page that is mapped or dirty, and begins to clean the second kind.
                 fadvise(&file, 0, None, Advice::DontNeed)?;
                 is_clean &= sys::cached_pages(&file)? == 0;
@@ -57,34 +77,22 @@ fn open(dir: BorrowedFd, name: &CStr) -> Result<OwnedFd, Errno> {
     openat(dir, name, OFlags::RDONLY, Mode::empty())
 }
 
-/// Visits the entries whose names are numbers. Any may go meanwhile, so a failure only ends its own visit.
-fn for_each_number(
+fn number(name: &CStr) -> Result<i32, Errno> {
+    name.to_str().ok().and_then(|it| it.parse().ok()).ok_or(Errno::SRCH)
+}
+
+/// Any entry may go meanwhile, so a failure only ends its own visit.
+fn for_each_entry(
     parent: BorrowedFd,
     name: &CStr,
-    mut visit: impl FnMut(BorrowedFd, &CStr, i32) -> Result<(), Errno>,
+    mut visit: impl FnMut(BorrowedFd, &CStr) -> Result<(), Errno>,
 ) {
     let Ok(dir) = open(parent, name) else { return };
     let mut buffer = [MaybeUninit::uninit(); 4 << 10];
     let mut entries = RawDir::new(&dir, &mut buffer);
     while let Some(Ok(entry)) = entries.next() {
-        let number = entry.file_name().to_str().ok().and_then(|it| it.parse().ok());
-        _ = number.map(|number| visit(dir.as_fd(), entry.file_name(), number));
-    }
-}
-
-/// Whether a line of `/proc/PID/maps` has this device, which is its fourth field. `None` if there is no line.
-fn has_a_line_with(maps: OwnedFd, device: &[u8]) -> Option<bool> {
-    let (mut text, mut spaces, mut matched, mut outcome) = ([0; 16 << 10], 0, 0, None);
-    while let Ok(len @ 1..) = rustix::io::read(&maps, &mut text) {
-        outcome = Some(false);
-        for &byte in &text[..len] {
-            spaces = if byte == b'\n' { 0 } else { spaces + u32::from(byte == b' ') };
-            let goes_on = byte == device[matched] && (matched > 0 || spaces == 3);
-            matched = if goes_on { matched + 1 } else { 0 };
-            if matched == device.len() {
-                return Some(true);
-            }
+        if !entry.file_name().to_bytes().starts_with(b".") {
+            _ = visit(dir.as_fd(), entry.file_name());
         }
     }
-    outcome
 }

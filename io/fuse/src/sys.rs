@@ -103,19 +103,27 @@ pub fn open_node(
 
 /// The node of a FUSE file system to which this path leads, and its generation. It sends that file system no request.
 pub fn handle_of(path: &CStr) -> Result<(u64, u32), Errno> {
-    // `struct file_handle`, as above.
-    let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0i32);
-    let (cwd, follow) = (libc::AT_FDCWD, libc::AT_SYMLINK_FOLLOW);
+    let [_, _, high, low, generation] = raw_handle(CWD, path, 0)?;
+    Ok((u64::from(high) << 32 | u64::from(low), generation))
+}
+
+/// The same generation, if the path leads to an overlay's file and a FUSE file lies beneath that.
+pub fn generation_under_overlay(dir: BorrowedFd, path: &CStr) -> Option<u32> {
+    const OVL_FILEID_V1: u32 = 0xf8;
+    let handle: [u32; 11] = raw_handle(dir, path, libc::AT_HANDLE_FID).ok()?;
+    matches!(handle, [36, OVL_FILEID_V1, ..]).then_some(handle[10])
+}
+
+/// `struct file_handle`, as above.
+fn raw_handle<const N: usize>(dir: BorrowedFd, path: &CStr, flags: i32) -> Result<[u32; N], Errno> {
+    let (mut handle, mut mount, flags) = ([0; N], 0i32, flags | libc::AT_SYMLINK_FOLLOW);
+    handle[0] = 4 * (N as u32 - 2);
     // SAFETY: the kernel writes no more of `handle` than it says, and one number.
     let status = unsafe {
-        let call = libc::SYS_name_to_handle_at;
-        libc::syscall(call, cwd, path.as_ptr(), &raw mut handle, &raw mut mount, follow)
+        let (call, dir) = (libc::SYS_name_to_handle_at, dir.as_raw_fd());
+        libc::syscall(call, dir, path.as_ptr(), &raw mut handle, &raw mut mount, flags)
     };
-    if status == 0 {
-        Ok((u64::from(handle[2]) << 32 | u64::from(handle[3]), handle[4]))
-    } else {
-        Err(last_errno())
-    }
+    if status == 0 { Ok(handle) } else { Err(last_errno()) }
 }
 
 /// Moves the calling thread, for good, into a mount namespace that shares no mounts with any other.

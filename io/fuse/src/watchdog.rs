@@ -29,8 +29,9 @@ use crate::handshake::BUFFER;
 use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups, Marks};
 use crate::side_process::{self, peek};
+use crate::stale_pages::{self, Files};
 use crate::wire::REAL_ROOT;
-use crate::{Kernel, Notice, stale_pages, sys};
+use crate::{Kernel, Notice, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const SWEEP_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
@@ -49,6 +50,7 @@ pub(crate) fn start(
     let (mut drops, mut request, aborts_first) =
         (Drops::new(), vec![0; BUFFER], must_abort_first(kernel));
     let status = CString::new(format!("/proc/{}/status", std::process::id()))?;
+    let generation = kernel.generation.below;
     // This signal also wakes it if it has been stopped.
     let who = (c"fuse-watchdog", Signal::CONT);
     let descriptors = [switch, connection, group, second, files_group];
@@ -79,17 +81,19 @@ pub(crate) fn start(
         table.dues.send_due(connection, u64::MAX);
         let notice = Kernel::notice_of_attributes(REAL_ROOT.0);
         if is_too_soon && rustix::io::write(connection, &notice).is_err() {
-            end_mappers((major, minor), group);
+            end_mappers((major, minor), generation, group);
         }
         while advance(&mut drops, &mut files) || !drops.have_ended() {}
     })
 }
 
-fn end_mappers(device: (u32, u32), group: BorrowedFd) {
+fn end_mappers(device: (u32, u32), generation: u32, group: BorrowedFd) {
     let Ok(marks) = Marks::of(group) else { return };
     let is_ours = || marks.are_on_a_file_system();
     // A sweep can miss a descriptor that moves to a process which it has passed.
-    while is_ours() && !(0..2).all(|_| stale_pages::sweep(device, is_ours)) {
+    let passes = [None, Some(generation), Some(generation)];
+    let is_clean = |generation| stale_pages::sweep(Files { device, generation }, is_ours);
+    while is_ours() && !passes.into_iter().all(is_clean) {
         _ = poll(&mut [], Some(&SWEEP_EVERY));
     }
 }

@@ -15,6 +15,6 @@ def old_page_in_an_overlay(c, end):
         return "after another mount's fsync had returned, a mapping through an overlay showed replaced bytes"
 
 
-@case(*ONE_SERVER, bug="W1503", fails="always")
+@case(*ONE_SERVER, bug="W1503")
 def mapping_through_an_overlay_outlives_a_forced_unmount(c):
     return old_page_in_an_overlay(c, lambda: run("umount", "-fi", c.a))

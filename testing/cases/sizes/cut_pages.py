@@ -29,7 +29,7 @@ def beside_truncates(c, prepare):
     return os.read(complaints, 4096).decode().partition("\n")[0] or None
 
 
-@case("--servers", "1", bug="W1501", busy=True, fails="always")
+@case("--servers", "1", bug="W1501", busy=True)
 def read_beside_a_truncate_ends_before_the_file_ever_did(c):
     def read(fd):
         os.lseek(fd, 0, os.SEEK_SET)
@@ -39,7 +39,7 @@ def read_beside_a_truncate_ends_before_the_file_ever_did(c):
     return beside_truncates(c, lambda fd: lambda: read(fd))
 
 
-@case("--servers", "1", bug="W1502", busy=True, fails="always")
+@case("--servers", "1", bug="W1502", busy=True)
 def write_from_a_mapping_fails_beside_a_truncate(c):
     def prepare(fd):
         last, copy = memoryview(mmap.mmap(fd, KEPT, prot=mmap.PROT_READ))[-100:], os.memfd_create("copy")

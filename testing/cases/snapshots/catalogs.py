@@ -57,7 +57,7 @@ def mtime_of_the_list_of_snapshots_differs_between_mounts(c):
         return f"two mounts have shown {times}"
 
 
-@case("--servers", "1", bug="U15", fails="always")
+@case("--servers", "1", bug="U15")
 def access_calls_a_snapshot_writable(c):
     must(c, "volume", "create", "/show"), put(c.a + "/show/frame", b"pixels"), must(c, "snapshot", "create", "show@night")
     if os.access(c.b + "/show/.snapshot/night/frame", os.W_OK):

@@ -3,6 +3,8 @@
 //! The kernel stores its own guess once we have answered. So the thread is stopped on its way out of the call,
 //! and the offset is set through a copy of its descriptor.
 
+use std::fs::File;
+use std::io::{Seek, SeekFrom};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -43,7 +45,8 @@ impl TrueOffset {
             let set = move || {
                 let _setting = this.setting.lock();
                 _ = apart(|| {
-                    probe.set_offset((process, thread), descriptor, node, this.end.load(SeqCst))
+                    let mut copy = File::from(probe.borrow((process, thread), descriptor, node)?);
+                    copy.seek(SeekFrom::Start(this.end.load(SeqCst)))
                 });
             };
             on_the_way_out(thread, |_| _ = says.send(()), set)

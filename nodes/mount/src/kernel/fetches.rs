@@ -65,7 +65,8 @@ impl<'a> Fetching<'a> {
     async fn give_way(&self, since: Instant, seems_stuck: bool) -> Result<()> {
         let is_readahead = self.bytes.end - self.bytes.start > page_size() as u64;
         if since.elapsed() >= LOCK_PATIENCE
-            && (is_readahead || caller::will_ask_again(self.thread).await)
+            && (is_readahead
+                || caller::will_ask_again(self.thread, &self.caches.inode_probe, self.node).await)
         {
             Err(Errno::IO.into())
         } else if since.elapsed() > MARK_PATIENCE && seems_stuck {
