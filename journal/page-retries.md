@@ -27,5 +27,17 @@ Such a reader is stopped for a moment, and takes a thread of the mount meanwhile
 
 ## What is left
 - The error stands, after a second, for a thread that has a tracer already, which `emptying_a_log_fails_its_readers_that_are_traced` shows. By our reading it also does for libaio, io_uring, a fault inside a system call, and on other processors than x86-64. Two runs with io_uring met none.
-- A `read` that had copied earlier pages returns that short count, as it did before the error. `pread` is repeated whole.
+- A `sendfile` that had copied earlier pages returns that short count.
 - H92's case with punches still met a wait of two seconds in one run of three. It met no error.
+
+## Short reads and writes from a mapping (W1501, W1502)
+Linux returns what a `read` has copied if a later page fails, so a program saw an end that the file never had.
+
+| Option | Outcome |
+|---|---|
+| Continue the call with changed registers | Not built. A mount that died in between would leave the program those registers, and signals would have to be held back |
+| Read the rest ourselves, into the caller's memory | Not built. With a shared offset it could join bytes that are not neighbours |
+| **Set the offset back, and repeat the whole call** | Chosen. One `lseek` both moves it and shows whether anybody else has. If so, the short count stands |
+
+A fault inside a `write` or a `send` makes that fail with `EFAULT` before it has done anything, so it is repeated like an `EIO`. Both cases failed at every run before.
+Threads that read through one offset at once could in theory see bytes twice, if one reads between our look and our `lseek`, and one again before we undo that.

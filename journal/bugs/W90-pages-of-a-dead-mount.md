@@ -86,3 +86,7 @@ The cases are in `caches/dead_pages.py`. Those of a forced unmount, of one of a 
 We thought of keeping a pid namespace alive by a thread that waits for a request which only the watchdog answers. It works only where the mount is the first process, and such a thread would block every freeze and suspend. We did not build it.
 
 **What is left to W22:** a paused machine, a deputy that is starved, traced or frozen in one of the containers above, and a mapping behind about 500 dirty or locked pages of a frozen mount. The deputy kills nobody, since a frozen mount may wake.
+
+## Mappers behind an overlay (W1503)
+`/proc` shows an overlay's own device, so the watchdog missed them. An overlay's file handle ends with that of the file beneath, which has our file system's generation, and takes no request. A forced `stat` of such a file then gives `ENOTCONN` if its mount is a dead one.
+That `stat` can wait for another mount of the same file system, so direct mappers are killed first. An overlay that has a layer without file handles encodes none of ours, and is still missed.

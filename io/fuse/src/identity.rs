@@ -21,7 +21,7 @@ pub enum Identity {
 /// What a mount puts into file handles, so that those of another file system or volume are stale.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Generation {
-    pub(crate) top: u32,
+    pub top: u32,
     pub(crate) below: u32,
 }
 

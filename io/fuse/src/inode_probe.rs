@@ -29,7 +29,7 @@ pub struct InodeProbe {
     pub mountpoint: PathBuf,
     pub device: (u32, u32),
     pub(crate) side_door: SideDoor,
-    pub(crate) generation: Generation,
+    pub generation: Generation,
     pub(crate) probers: Arc<Probers>,
 }
 

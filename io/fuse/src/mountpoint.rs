@@ -12,8 +12,8 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
 
-use crate::MountError;
 use crate::attach::device_of;
+use crate::{Label, MountError};
 
 /// Returns the directory's path without links or `..`. Those can lead through the mount itself, and a
 /// mount that followed them would wait for its own answer. A dead mount may be there.
@@ -38,29 +38,51 @@ pub fn unmount(mountpoint: &Path) -> io::Result<()> {
     Ok(rustix::mount::unmount(mountpoint, UnmountFlags::DETACH)?)
 }
 
-/// Attaches `root` in the place of any dead mount. Returns that one's device if it has to stay beneath.
-pub(crate) fn enter(root: &OwnedFd, mountpoint: &Path) -> Result<Option<(u32, u32)>, Errno> {
-    let from = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
+/// Detaches the dead mounts that lie on another. An old kernel leaves such a pile, and so does a mount that is
+/// killed as it enters, or while the one that it has replaced still runs.
+pub fn uncover(mountpoint: &Path) -> Result<(), Errno> {
     let mut top = Top::of(mountpoint)?;
-    // An old kernel leaves such a pile, and so does a mount that is killed in this function.
-    while top.is_dead() && top.covers_its_kind() {
+    while top.covers_its_kind() && top.is_dead() {
         top.detach()?;
         top = Top::of(mountpoint)?;
     }
+    Ok(())
+}
+
+/// The mounts that lie beneath ours.
+pub(crate) struct Covered {
+    dead: Option<(u32, u32)>,
+    replaced: Vec<((u32, u32), Label)>,
+}
+
+/// Attaches `root` in the place of a dead mount, or on top of one that runs.
+pub(crate) fn enter(root: &OwnedFd, mountpoint: &Path, own: (u32, u32)) -> Result<Covered, Errno> {
+    uncover(mountpoint)?;
+    let (top, from) = (Top::of(mountpoint)?, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH);
     let (is_dead, how) = (top.is_dead(), from | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS);
     let beneath = how | MoveMountFlags::MOVE_MOUNT_BENEATH;
     if is_dead && move_mount(root, "", CWD, mountpoint, beneath).is_ok() {
-        return top.detach().map(|()| None);
+        return top.detach().map(|()| Covered { dead: None, replaced: Vec::new() });
     }
-    // Before Linux 6.5 a mount can only go on top, and what it covers cannot be detached.
+    let device = device_of(&top.0, "")?;
+    let alike = Vec::from_iter(Label::of(own).into_iter().flat_map(Label::in_same_place));
+    let replaces = alike.iter().any(|(it, _)| *it == device);
+    let replaced = alike.into_iter().filter(|(it, _)| replaces && *it != own).collect();
+    // Before Linux 6.5 a mount can only go on top.
     move_mount(root, "", CWD, mountpoint, how)?;
-    Ok(device_of(&top.0, "").ok().filter(|_| is_dead))
+    Ok(Covered { dead: is_dead.then_some(device), replaced })
 }
 
-/// Detaches the dead mount that [`enter`] had to leave, if an unmount has brought it to light.
-pub(crate) fn clear(mountpoint: &Path, dead: (u32, u32)) {
-    let top = Top::of(mountpoint).ok();
-    _ = top.filter(|it| device_of(&it.0, "") == Ok(dead) && it.is_dead()).map(|it| it.detach());
+impl Covered {
+    /// Detaches those that an unmount has brought to light.
+    pub(crate) fn clear(&self, mountpoint: &Path) {
+        let is_one = |top: &Top| {
+            let Ok(device) = device_of(&top.0, "") else { return false };
+            Label::of(device).is_some_and(|label| self.replaced.contains(&(device, label)))
+                || self.dead == Some(device) && top.is_dead()
+        };
+        while Top::of(mountpoint).is_ok_and(|top| is_one(&top) && top.detach().is_ok()) {}
+    }
 }
 
 /// The uppermost directory at a path, as it was when we looked. Only `is_dead` sends it a request.

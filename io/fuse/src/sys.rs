@@ -6,7 +6,7 @@ use linux_raw_sys::loop_device::{self, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_c
 use std::ffi::CStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 
@@ -84,7 +84,7 @@ fn last_errno() -> Errno {
 
 /// Opens an inode of the FUSE file system that `mount` is on.
 pub fn open_node(
-    mount: &OwnedFd,
+    mount: impl AsFd,
     (node, generation): (u64, u32),
     flags: OFlags,
 ) -> Result<OwnedFd, Errno> {
@@ -94,7 +94,8 @@ pub fn open_node(
     let flags = (flags | OFlags::CLOEXEC).bits();
     // SAFETY: the kernel reads as much of `handle` as it says, and returns a descriptor of our own.
     unsafe {
-        match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &handle, flags) {
+        match libc::syscall(libc::SYS_open_by_handle_at, mount.as_fd().as_raw_fd(), &handle, flags)
+        {
             -1 => Err(last_errno()),
             descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
         }

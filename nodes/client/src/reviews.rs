@@ -3,7 +3,6 @@
 //! A file is [reviewed](baton_client_core::Review) only if its inode has come with news of a loss, or is not cached.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::{Acquire, Release};
 
 use baton_protocol::{Id, Machine, MarkReport, Op, Outcome};
 use futures::future::join_all;
@@ -13,7 +12,33 @@ use crate::{Client, Error, File, Result};
 
 const REVIEWS_AT_ONCE: usize = 64;
 
+/// What a mount knows of the others that have been in its place.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Inheritance {
+    /// One of them may still be making writes.
+    pub is_shared: bool,
+    /// How often one has come or gone.
+    pub changes: u64,
+    /// None can lose anything more, and this one knows what they have.
+    pub is_complete: bool,
+}
+
 impl Client {
+    /// Whether another client in this one's place may have pages of the file that can be stored into.
+    pub async fn may_be_mapped_beside(&self, id: Id) -> bool {
+        let is_shared = self.driver().inheritance.lock().is_shared;
+        is_shared
+            && self.driver().rights.write
+            && self.getattr(id).await.is_ok()
+            && self.is_suspect(id)
+    }
+
+    /// For when another client has come to this one's place, or has left it.
+    pub fn share_its_place(&self, is_shared: bool) {
+        let mut known = self.driver().inheritance.lock();
+        *known = Inheritance { is_shared, changes: known.changes + 1, is_complete: false };
+    }
+
     /// All that the shards report at and below these ids. Each names the subtrees below its own, so a move
     /// meanwhile hides none.
     async fn marks(&self, machine: Machine, tops: &[Id]) -> Result<Vec<MarkReport>> {
@@ -101,15 +126,19 @@ impl Client {
     /// From now on, what the mounts that this one may have replaced have lost counts as lost here.
     pub async fn inherit_losses(&self) -> Result<()> {
         let driver = self.driver();
-        if !driver.has_inherited.load(Acquire) {
+        let known = *driver.inheritance.lock();
+        if !known.is_complete {
             let mut marks = self.marks_of_other_mounts().await?;
             driver.with(|core| marks.retain(|it| core.succeeds(&it.mark)));
-            self.evict_dead_predecessors(&marks).await;
+            if !known.is_shared && driver.inheritance.lock().changes == known.changes {
+                self.evict_dead_predecessors(&marks).await;
+            }
             marks.retain(|it| !it.mark.is_blank());
             self.review_all(marks.iter().map(|it| it.id).collect()).await?;
             // No flush covers the stores into pages that are still lent.
             let has_lent = marks.iter().any(|it| it.mark.has_pages && !it.is_lost);
-            driver.has_inherited.store(!driver.options.shares_its_place && !has_lent, Release);
+            let mut now = driver.inheritance.lock();
+            now.is_complete |= *now == known && !known.is_shared && !has_lent;
         }
         Ok(())
     }
@@ -117,9 +146,7 @@ impl Client {
     /// Then nobody need wait a write lease for their files. If this fails, their holds expire as usual.
     async fn evict_dead_predecessors(&self, marks: &[MarkReport]) {
         let driver = self.driver();
-        let is_dead = |it: &&MarkReport| {
-            !driver.options.shares_its_place && it.mark.origin.place == driver.options.place
-        };
+        let is_dead = |it: &&MarkReport| it.mark.origin.place == driver.options.place;
         let held = marks.iter().filter(|it| !it.is_lost).filter(is_dead);
         let ops = Vec::from_iter(
             held.map(|it| Op::EvictPredecessor { id: it.id, origin: it.mark.origin }),

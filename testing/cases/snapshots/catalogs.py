@@ -1,6 +1,6 @@
 """What the list of a volume's snapshots says, and whether those on it can be read."""
 import glob, os, resource, signal, time
-from harness import case, child, error_of, get, put
+from harness import case, child, error_of, get, put, run
 from helpers.commands import begin, beside, command, must
 from helpers.processes import wait_until
 from helpers.stores import frame, shown, within
@@ -62,6 +62,13 @@ def access_calls_a_snapshot_writable(c):
     must(c, "volume", "create", "/show"), put(c.a + "/show/frame", b"pixels"), must(c, "snapshot", "create", "show@night")
     if os.access(c.b + "/show/.snapshot/night/frame", os.W_OK):
         return "access allows a write that open refuses"
+    night = c.b + "/show/.snapshot/night"
+    os.symlink(c.b + "/show/frame", c.a + "/show/latest"), must(c, "snapshot", "create", "show@day")
+    layers = f"lowerdir={night},upperdir={beside(c, 'upper')},workdir={beside(c, 'work')}"
+    assert run("mount", "-t", "overlay", "none", "-o", layers, top := beside(c, "top")) == 0
+    tests = [(night, os.W_OK), (night + "/frame", os.R_OK), (night + "/../day/latest", os.W_OK), (top + "/frame", os.W_OK)]
+    if (seen := [os.access(*it) for it in tests]) != [False, True, True, True]:
+        return f"access has said {seen} of {tests}"
 
 
 @case("--servers", "1", bug="W312")

@@ -26,6 +26,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
+use tokio::task::AbortHandle;
 
 use crate::web::password::Password;
 
@@ -85,7 +86,12 @@ impl Watched for Starting {
 impl Endpoint {
     pub async fn bind(watching: &Watching) -> Result<Endpoint> {
         let endpoint = Endpoint::default();
-        let Some(address) = watching.metrics else { return Ok(endpoint) };
+        endpoint.listen(watching).await.map(|_| endpoint)
+    }
+
+    /// Returns what frees the port again.
+    pub async fn listen(&self, watching: &Watching) -> Result<Option<AbortHandle>> {
+        let Some(address) = watching.metrics else { return Ok(None) };
         let taken = || format!("cannot listen on {address}; choose another with --metrics");
         let listener = TcpListener::bind(address).await.with_context(taken)?;
         tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
@@ -98,10 +104,9 @@ impl Endpoint {
                 Router::new().route("/metrics", get((StatusCode::FORBIDDEN, SHUT)))
             }
         };
-        let routes = routes.route("/health", get(health)).with_state(endpoint.clone());
+        let routes = routes.route("/health", get(health)).with_state(self.clone());
         let service = routes.into_make_service_with_connect_info::<SocketAddr>();
-        tokio::spawn(axum::serve(listener, service).into_future());
-        Ok(endpoint)
+        Ok(Some(tokio::spawn(axum::serve(listener, service).into_future()).abort_handle()))
     }
 
     /// The process has started.

@@ -7,12 +7,17 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use baton_fuse::Label;
+
 use crate::landing::Landing;
 
 /// Each mount leaves its servers' addresses here, under its device number.
-const NOTES: &str = "/run/baton";
+pub const NOTES: &str = "/run/baton";
 const TERMS: &str = ".terms";
 const VOLUME: &str = ".volume";
+const SUCCESSION: &str = ".succession";
+const GENERATION: &str = ".generation";
+const INNER: &str = ".inner";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Mount {
@@ -26,6 +31,8 @@ pub struct Mount {
     point: PathBuf,
     /// As Linux shows them, for the mount and then for its file system.
     options: String,
+    /// Its line in the table, which has the rest.
+    line: Vec<u8>,
 }
 
 /// All mounts of this namespace, of any kind.
@@ -35,6 +42,50 @@ impl Mount {
     /// Its major and minor number, which no other mount on this machine has.
     pub fn device(&self) -> &str {
         &self.device
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn is_ours(&self) -> bool {
+        self.kind.ends_with(b".baton")
+    }
+
+    /// One that shows the same at the same path, though it may be in no table.
+    pub fn on_device(&self, device: String) -> Mount {
+        Mount { device, ..self.clone() }
+    }
+
+    /// Such as `ext4`.
+    pub fn kind(&self) -> &[u8] {
+        &self.kind
+    }
+
+    fn fields(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.line.split(|byte| *byte == b' ')
+    }
+
+    /// What was mounted, such as a block device.
+    pub fn source(&self) -> PathBuf {
+        unescape(self.fields().nth_back(1).unwrap_or_default())
+    }
+
+    /// What it shows of its file system.
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Its own flags, and not those of its file system.
+    pub fn has_flag(&self, flag: &str) -> bool {
+        self.fields()
+            .nth(5)
+            .is_some_and(|it| it.split(|c| *c == b',').any(|it| it == flag.as_bytes()))
+    }
+
+    /// Whether what is mounted in it propagates.
+    pub fn is_shared(&self) -> bool {
+        self.fields().skip(6).take_while(|it| *it != b"-").any(|it| it.starts_with(b"shared:"))
     }
 
     /// The user who made it.
@@ -83,21 +134,80 @@ impl Mount {
     pub fn volume(&self) -> String {
         self.note(VOLUME).unwrap_or_default()
     }
+
+    fn signed_note(&self, ending: &str) -> Option<Vec<u8>> {
+        let (major, minor) = self.device.split_once(':')?;
+        let label = Label::of((major.parse().ok()?, minor.parse().ok()?))?;
+        let note = std::fs::read(Path::new(NOTES).join(self.device.clone() + ending)).ok()?;
+        note.strip_prefix(format!("{}\n", label.0).as_bytes()).map(Vec::from)
+    }
+
+    /// The name of its [succession](crate::mount::succession).
+    pub fn succession(&self) -> Option<String> {
+        String::from_utf8(self.signed_note(SUCCESSION)?).ok()
+    }
+
+    /// That of its root's file handle.
+    pub fn generation(&self) -> Option<u32> {
+        String::from_utf8(self.signed_note(GENERATION)?).ok()?.parse().ok()
+    }
+
+    /// The mounts that lay in it when its process last looked.
+    pub fn last_inner(&self) -> Vec<Mount> {
+        parse(&self.signed_note(INNER).unwrap_or_default())
+    }
 }
 
-/// The next mount with the same number overwrites the note. Without the right to write one,
+/// The notes of one mount. The next with the same number overwrites them. Without the right to write one,
 /// commands just need `--cluster` as well.
-pub fn leave_note(mountpoint: &Path, (servers, volume): (&[String], &str), terms: &str) {
-    if let Some(mount) = at(mountpoint) {
+#[derive(Clone)]
+pub struct Notes {
+    device: (u32, u32),
+}
+
+impl Notes {
+    pub fn of(device: (u32, u32)) -> Notes {
         // Whatever the umask, nobody else may write there: commands and later mounts believe it.
         let _ = DirBuilder::new().recursive(true).mode(0o755).create(NOTES);
-        let servers = servers.join("\n");
-        for (ending, text) in [(TERMS, terms), (VOLUME, volume), ("", &servers)] {
-            let path = Path::new(NOTES).join(mount.device.clone() + ending);
-            let note =
-                File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
-            let _ = note.and_then(|mut it| it.write_all(text.as_bytes()));
+        Notes { device }
+    }
+
+    /// As [`Mount::device`] has it.
+    pub fn device(&self) -> String {
+        format!("{}:{}", self.device.0, self.device.1)
+    }
+
+    fn leave(&self, ending: &str, text: &[u8]) {
+        let path = Path::new(NOTES).join(self.device() + ending);
+        let note = File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
+        let _ = note.and_then(|mut it| it.write_all(text));
+    }
+
+    /// For a note that a mount of another release would not overwrite. It is whole, whenever we are killed.
+    fn leave_signed(&self, ending: &str, text: &[u8]) {
+        let label = Label::of(self.device).map_or(0, |it| it.0);
+        self.leave(".draft", &[format!("{label}\n").as_bytes(), text].concat());
+        let [draft, note] = [".draft", ending].map(|it| Path::new(NOTES).join(self.device() + it));
+        let _ = std::fs::rename(draft, note);
+    }
+
+    pub fn tell_of_cluster(&self, servers: &[String], volume: &str, terms: &str) {
+        for (ending, text) in [(TERMS, terms), (VOLUME, volume), ("", &servers.join("\n"))] {
+            self.leave(ending, text.as_bytes());
         }
+    }
+
+    pub fn tell_of_succession(&self, name: &str) {
+        self.leave_signed(SUCCESSION, name.as_bytes());
+    }
+
+    pub fn tell_of_generation(&self, generation: u32) {
+        self.leave_signed(GENERATION, generation.to_string().as_bytes());
+    }
+
+    pub fn tell_of_inner(&self, mounts: &[Mount]) {
+        let lines = Vec::from_iter(mounts.iter().map(|it| &it.line[..]));
+        self.leave_signed(INNER, &lines.join(&b'\n'));
     }
 }
 
@@ -126,11 +236,11 @@ impl Table {
     }
 
     pub fn ours(&self, id: u64) -> Option<&Mount> {
-        self.get(id).filter(|it| it.kind.ends_with(b".baton"))
+        self.get(id).filter(|it| it.is_ours())
     }
 
     pub fn all_ours(&self) -> impl Iterator<Item = &Mount> {
-        self.0.iter().filter(|it| it.kind.ends_with(b".baton"))
+        self.0.iter().filter(|it| it.is_ours())
     }
 
     pub fn is_proc(&self, id: u64) -> bool {
@@ -139,6 +249,31 @@ impl Table {
 
     pub fn inside(&self, outer: &Mount) -> impl Iterator<Item = &Mount> {
         self.0.iter().filter(|it| it.parent == outer.id && it.id != outer.id)
+    }
+
+    /// The mount on which this one lies, unless that is out of our sight.
+    pub fn parent_of(&self, mount: &Mount) -> Option<&Mount> {
+        self.get(mount.parent).filter(|it| it.id != mount.id)
+    }
+
+    /// The mount that lies on its root.
+    pub fn cover_of(&self, mount: &Mount) -> Option<&Mount> {
+        self.inside(mount).find(|it| it.point == mount.point)
+    }
+
+    pub fn with_device(&self, device: &str) -> impl Iterator<Item = &Mount> {
+        self.0.iter().filter(move |it| it.device == device)
+    }
+
+    /// All mounts on what lies below its root, at any depth, each before those that lie in it.
+    pub fn all_within<'a>(&'a self, outer: &'a Mount) -> Vec<&'a Mount> {
+        let mut all = Vec::from_iter(self.inside(outer).filter(|it| it.point != outer.point));
+        let mut next = 0;
+        while let Some(&mount) = all.get(next) {
+            all.extend(self.inside(mount));
+            next += 1;
+        }
+        all
     }
 
     /// Whether it lies in a batonfs mount, or on top of one.
@@ -161,6 +296,7 @@ fn parse(mountinfo: &[u8]) -> Vec<Mount> {
             id: number(id)?,
             parent: number(parent)?,
             kind: kind.to_vec(),
+            line: line.to_vec(),
             device,
             owner: owner.unwrap_or(0),
             root: without_hidden_directory(&unescape(root)),

@@ -10,6 +10,7 @@ use baton_protocol::Machine;
 use baton_protocol::message::Rights;
 use bytesize::ByteSize;
 
+use super::background::STANDARD_ERROR;
 use crate::input;
 use crate::metrics::Watching;
 
@@ -23,6 +24,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
   baton mount meta1:7420,meta2:7420 /film --cache-dir /var/cache/baton
   baton mount meta1:7420,meta2:7420:/moana /shows/moana
   mount -t baton meta1:7420,meta2:7420 /film -o sync_close,cache_dir=/var/cache/baton
+  baton mount meta1:7420,meta2:7420 /film --replace --background
   umount /film"
 )]
 pub struct Args {
@@ -150,7 +152,11 @@ pub struct Args {
     /// Return once the mount works, and serve it in the background
     #[arg(long)]
     pub(super) background: bool,
-    /// Where a mount in the background logs [default: /var/log/baton/MOUNTPOINT.log]
+    /// Take over from the mount that runs there, as for an upgrade. That one serves the files and
+    /// working directories that programs have already, and ends after the last
+    #[arg(long)]
+    pub(super) replace: bool,
+    /// Where a mount in the background logs, or - for standard error [default: /var/log/baton/MOUNTPOINT.log]
     #[arg(long, value_name = "FILE")]
     pub(super) log: Option<PathBuf>,
     /// What `mount --fake` passes on: check the options, and mount nothing
@@ -168,9 +174,8 @@ pub struct Args {
 
 impl Args {
     pub(super) fn make_paths_absolute(&mut self) -> std::io::Result<()> {
-        for path in
-            [&mut self.cache_dir, &mut self.file_handles, &mut self.log].into_iter().flatten()
-        {
+        let log = self.log.as_mut().filter(|it| *it != Path::new(STANDARD_ERROR));
+        for path in [&mut self.cache_dir, &mut self.file_handles].into_iter().flatten().chain(log) {
             *path = std::path::absolute(&path)?;
         }
         Ok(())
@@ -204,17 +209,21 @@ impl Args {
         format!("{:016x}", digest.finish())
     }
 
+    /// Without its directory.
+    pub(super) fn block_cache(&self) -> BlockCache {
+        BlockCache::new(self.memory_cache.as_u64() as usize)
+    }
+
+    pub(super) fn cache_dir(&self) -> Option<(PathBuf, u64)> {
+        self.cache_dir.clone().map(|dir| (dir, self.cache_size.as_u64()))
+    }
+
     pub(super) fn options(
         &self,
         mountpoint: &Path,
+        blocks: BlockCache,
         rights: Rights,
     ) -> anyhow::Result<baton_mount::Options> {
-        let mut blocks = BlockCache::new(self.memory_cache.as_u64() as usize);
-        if let Some(dir) = &self.cache_dir {
-            blocks = blocks.with_disk(dir, self.cache_size.as_u64()).with_context(|| {
-                format!("give another --cache-dir, since {} cannot be used", dir.display())
-            })?;
-        }
         let name = self.name.clone().unwrap_or_else(|| {
             let machine = rustix::system::uname();
             format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())

@@ -4,15 +4,18 @@
 use std::fs::{self, File};
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, bail};
+use sd_notify::NotifyState;
 
 const IS_THE_DAEMON: &str = "BATON_MOUNT_DAEMON";
 const MOUNTED: &str = "mounted";
 const LOG_DIR: &str = "/var/log/baton";
+pub const STANDARD_ERROR: &str = "-";
 const NOWHERE: &str = "/dev/null";
 
 pub fn is_the_daemon() -> bool {
@@ -21,14 +24,16 @@ pub fn is_the_daemon() -> bool {
 
 pub fn announce_waiting(why: &str) {
     tracing::warn!("{why}");
-    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::ExtendTimeoutUsec(60_000_000)]);
+    let _ = sd_notify::notify(false, &[NotifyState::ExtendTimeoutUsec(60_000_000)]);
     if is_the_daemon() {
         let _ = writeln!(io::stdout(), "{why}");
     }
 }
 
 pub fn announce_ready() {
-    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
+    // After a reload, the unit's main process is the replacement.
+    let _ =
+        sd_notify::notify(false, &[NotifyState::MainPid(std::process::id()), NotifyState::Ready]);
     if is_the_daemon() {
         // Whoever started us shows the warnings that it finds in the log.
         crate::logging::flush();
@@ -69,6 +74,9 @@ pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
 
 /// A full disk costs the mount its log, and does not keep it from starting.
 fn open_log(path: PathBuf) -> anyhow::Result<(File, PathBuf)> {
+    if path == Path::new(STANDARD_ERROR) {
+        return Ok((io::stderr().as_fd().try_clone_to_owned()?.into(), "the lines above".into()));
+    }
     let open = |path: &Path| File::options().create(true).append(true).read(true).open(path);
     match open(&path) {
         Ok(log) => Ok((log, path)),

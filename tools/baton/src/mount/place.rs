@@ -9,9 +9,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 /// It is taken for as long as this is kept.
 pub struct Place {
     pub digest: u64,
-    /// An earlier mount there still runs, detached or frozen.
-    pub is_shared: bool,
-    _namespace: File,
+    namespace: File,
 }
 
 impl Place {
@@ -23,12 +21,20 @@ impl Place {
         digest.update(mountpoint.as_os_str().as_encoded_bytes());
         let digest =
             u64::from_le_bytes(*digest.finalize().as_bytes().first_chunk().expect("32 bytes"));
-        let l_start = (digest >> 2) as i64;
-        let byte =
-            |kind| libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len: 1, l_pid: 0 };
-        fcntl(&namespace, FcntlArg::F_OFD_SETLK(&byte(libc::F_RDLCK)))?;
-        let mut rival = byte(libc::F_WRLCK);
-        fcntl(&namespace, FcntlArg::F_OFD_GETLK(&mut rival))?;
-        Ok(Place { digest, is_shared: rival.l_type != libc::F_UNLCK as i16, _namespace: namespace })
+        let place = Place { digest, namespace };
+        fcntl(&place.namespace, FcntlArg::F_OFD_SETLK(&place.byte(libc::F_RDLCK)))?;
+        Ok(place)
+    }
+
+    fn byte(&self, kind: i32) -> libc::flock {
+        let l_start = (self.digest >> 2) as i64;
+        libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len: 1, l_pid: 0 }
+    }
+
+    /// Whether another mount there may still run: replaced, detached or frozen.
+    pub fn is_shared(&self) -> bool {
+        let mut rival = self.byte(libc::F_WRLCK);
+        fcntl(&self.namespace, FcntlArg::F_OFD_GETLK(&mut rival)).is_err()
+            || rival.l_type != libc::F_UNLCK as i16
     }
 }

@@ -1,0 +1,44 @@
+# Replacing a mount under a render
+
+## The problem
+Every fix to the client meant draining 4,000 nodes. A trial as a studio would make it proposed a design: mount the new process beneath the old one (`MOVE_MOUNT_BENEATH`), detach the old one, and let it serve its open files.
+
+## Where the old mount goes
+| Option | Verdict |
+|---|---|
+| Pass `/dev/fuse` on | Programs would notice nothing. But the new process would need the whole state of the old one, across releases. Not built |
+| Beneath, and detach the old one | Not built. Linux then calls every working directory in it unreachable, so `getcwd` fails and `/proc/self/fd` gives paths without the mount point. It also disconnects the mounts that lay in it, so a relative path reaches the directory beneath. And it needs Linux 6.5 |
+| **On top** | Chosen. Paths stay true, `..` leads into the new mount, and all kernels take it |
+
+[An earlier entry](bugs/L1006-restart-uncovers-the-disk.md) says that a covered mount cannot be detached. No call names it, but an unmount that propagates removes whatever lies at that spot of each peer, and lets a cover slide down.
+So `retire.rs` clones the parent, puts a tmpfs on the clone while that is private, joins it to the parent's peers (`MOVE_MOUNT_SET_GROUP`, Linux 5.15), and unmounts the tmpfs. Linux answers `EBUSY` while anybody uses the old mount, so nothing rests on a guess.
+A parent that is not shared is so for two system calls. We tried this with tmpfs alone before we built it. It also removes the dead mount that a kernel before 6.5 used to keep.
+
+- Each try copies the namespace, so `/proc` is searched first, and a user that is found is then watched alone.
+- A mount in the middle of three has a covered parent. The link of that parent's user, and the root's file handle, lead to it.
+- A mount with others in it is passed over by such an unmount, so those must go first. Only `/proc` can say when. The old mount is made read-only before, so that a user which `/proc` has missed gets `EROFS`, and not the directory beneath.
+
+## Two processes, one path
+Programs take the two for one file system, so whatever covers a whole mount must cover both.
+
+| Option for syncs and stamps | Verdict |
+|---|---|
+| `baton run` asks each | It misses `syncfs`, and a mount that came and went during the task |
+| Each syncs the other through its loop device | That waits for `s_umount`, which a sync holds, so two syncs would wait for each other. Not built |
+| **A socket for each in one folder** | Chosen. All give one stamp, so `baton run` did not change. One that ends leaves its last stamp, and a deaf socket is a death |
+
+A mount used to learn once, at its start, whether another shares its place. It now follows that, so it evicts a predecessor that dies later, and its syncs stop asking every shard once it is alone.
+
+## Mappings that span both
+We expected to have to refuse SQLite's WAL mode. But pages that can be stored into are lent to one mount at a time, so two writable mappings were one memory already: four processes on two mounts made 193 commits and 139 reads, and none was stale.
+A reader without write access did miss stores, since it borrows nothing. The shard already tells a machine's mounts of each other's lent pages, so while a place is shared, such a reader borrows too.
+Its pages are then marked like a writer's, so a crash of its mount makes the file count as incomplete. A mount whose credential cannot write cannot borrow, but then its twin had the same one, as a rule.
+
+## Release 0.2.1
+Its syncs would not cover the new process, its lost writes have no marks, and its readers would not borrow. None of that can be mended from outside, so the command refuses it.
+
+## What is left
+- `EXDEV` between an old working directory and a new path, and all that Linux keeps for each inode by itself. Only passing `/dev/fuse` on would end those.
+- A lock on a directory stops a replacement, but one that is taken later through the old mount does not hold against the new one (K36).
+- Where mounts lay in the old one and the namespace has peers, their copies keep the old process until they end.
+- The unit's reload has not run under a real systemd.
