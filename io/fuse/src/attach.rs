@@ -102,7 +102,19 @@ pub(crate) fn mount(
     settings.extend([("allow_other", ""), ("default_permissions", "")]);
     settings.extend(options.read_only.then_some(("ro", "")));
     settings.extend(options.sync.then_some(("sync", "")));
-    sys::mount_connection(device, Some(loop_device), &settings, flags)
+    // `df -l` and its like take a file system for a remote one if its source has a colon. So the path of the
+    // device leads through a link of such a name, in a working directory of its own.
+    let mount = || {
+        let (dir, link) = (sys::mount_nowhere("tmpfs", &[])?, format!("{}:", options.name));
+        rustix::fs::symlinkat("/", &dir, &link)?;
+        sys::enter_alone(&dir)?;
+        let source = link + &loop_device.to_string_lossy();
+        sys::mount_connection(device, Some(source.as_ref()), &settings, flags)
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, mount);
+        thread.map_err(|_| Errno::AGAIN)?.join().expect("a system call does not panic")
+    })
 }
 
 /// The major and minor number of a file system. An empty path means `dir` itself.

@@ -37,6 +37,7 @@ pub fn fork<const N: usize>(
             libc::setsid();
             libc::chdir(c"/".as_ptr());
             libc::prctl(libc::PR_SET_NAME, name.as_ptr());
+            retitle(name);
             let copies = descriptors.map(|it| libc::fcntl(it.as_raw_fd(), libc::F_DUPFD, N));
             let kept = std::array::from_fn(|at| libc::dup2(copies[at], at as i32));
             libc::syscall(libc::SYS_close_range, N, u32::MAX, 0);
@@ -48,6 +49,18 @@ pub fn fork<const N: usize>(
         child
     };
     Pid::from_raw(child.max(0)).ok_or_else(io::Error::last_os_error)
+}
+
+/// Overwrites the command line, so that whoever kills the mount by that spares this process.
+fn retitle(name: &CStr) {
+    unsafe extern "C" {
+        static program_invocation_name: *mut u8;
+    }
+    let len = peek(c"/proc/self/cmdline", &mut [0; 4 << 10]).len();
+    // SAFETY: the arguments lie in a row from there, and a side process never looks at them.
+    let line = unsafe { std::slice::from_raw_parts_mut(program_invocation_name, len) };
+    line.fill(0);
+    line.iter_mut().rev().skip(1).rev().zip(name.to_bytes()).for_each(|(it, byte)| *it = *byte);
 }
 
 pub fn wait_for(child: Pid) -> Option<WaitStatus> {
@@ -84,14 +97,24 @@ pub fn keep_running<const N: usize>(
 /// Moves a side process into a control group of its own kind, so that it is neither killed nor frozen with ours.
 /// Where that cannot be made, it stays with us.
 pub fn shelter(child: Pid) {
-    // The top group is the machine's, which nobody kills, or a container's, which has all that we could make.
-    if sys::own_control_groups().lines().any(|it| it == "0::/") {
-        return;
-    }
-    let tops = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"].map(Path::new);
-    if let Some(top) = tops.iter().find(|it| it.join("cgroup.procs").exists()) {
-        _ = std::fs::create_dir(top.join(SHELTER));
-        _ = std::fs::write(top.join(SHELTER).join("cgroup.procs"), child.as_raw_pid().to_string());
+    for line in sys::own_control_groups().lines() {
+        // The top group is the machine's, which nobody kills, or a container's, which has all that we could make.
+        let tops: &[&str] = match Vec::from_iter(line.splitn(3, ':'))[..] {
+            [.., "/"] => &[],
+            ["0", ..] => &["", "unified"],
+            [_, "name=systemd", _] => &["systemd"],
+            // Version 1 has several hierarchies, and these are the ones by which groups are killed or paused.
+            [_, name @ ("freezer" | "devices" | "pids"), _] => &[name],
+            _ => &[],
+        };
+        let mut tops = tops.iter().map(|it| Path::new("/sys/fs/cgroup").join(it));
+        if let Some(top) = tops.find(|it| it.join("cgroup.procs").exists()) {
+            _ = std::fs::create_dir(top.join(SHELTER));
+            _ = std::fs::write(
+                top.join(SHELTER).join("cgroup.procs"),
+                child.as_raw_pid().to_string(),
+            );
+        }
     }
 }
 

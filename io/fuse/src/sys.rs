@@ -134,6 +134,13 @@ pub fn enter_private_namespace() -> Result<(), Errno> {
     rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
 }
 
+/// Changes the working directory of the calling thread, which shares it with no other from then on.
+pub fn enter_alone(dir: &OwnedFd) -> Result<(), Errno> {
+    // SAFETY: as above.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::FS)? };
+    rustix::process::fchdir(dir)
+}
+
 /// Returns a mount that is attached nowhere, as an `O_PATH` descriptor.
 pub fn mount_nowhere(kind: &str, options: &[(&str, &str)]) -> Result<OwnedFd, Errno> {
     mount_with(kind, options, MountAttrFlags::empty())

@@ -1,5 +1,5 @@
 """The pages of a mount that is unmounted by force, or whose container is killed or paused."""
-import contextlib, ctypes, glob, mmap, os, select, signal, tempfile, time
+import contextlib, ctypes, glob, itertools, mmap, os, select, signal, tempfile, time
 from harness import case, child, error_of, get, libc, put, run
 from helpers.constants import PAGE, SHORT_LEASE
 from helpers.containers import Container, start_mount
@@ -87,6 +87,33 @@ def mappings_outlive_the_forced_unmount_of_a_frozen_mount(c):
         libc.umount2(c.a.encode(), 1)
 
     return old_pages(c, c.a, end)
+
+
+def kill_at_once(pids):
+    for how, pid in itertools.product((signal.SIGSTOP, signal.SIGKILL), reversed(list(pids))):
+        error_of(os.kill, pid, how)
+
+
+@case(*ONE_SERVER, bug="W90")
+def mappings_outlive_a_kill_by_the_command_line(c):
+    """As by `pkill -9 -f 'baton mount'`, among the mount and its children."""
+    def end():
+        family = [mount := c.pid("mount-0"), *[int(pid) for it in glob.glob(f"/proc/{mount}/task/*/children") if not error_of(get, it) for pid in get(it).split()]]
+        kill_at_once([it for it in family if b"\0mount\0" in get(f"/proc/{it}/cmdline")])
+
+    return old_pages(c, c.a, end)
+
+
+@case(*ONE_SERVER, bug="W90", kernel="6.1")
+def mappings_outlive_a_container_with_control_groups_of_version_1(c):
+    assert run("sh", "-ec", "cd /sys/fs; mount -t tmpfs none cgroup; mkdir cgroup/freezer; mount -t cgroup -o freezer none cgroup/freezer; mkdir cgroup/freezer/pod") == 0
+    _, refusal = start_mount(c, "sh", "-ec", 'echo $$ > /sys/fs/cgroup/freezer/pod/cgroup.procs; exec "$@"', "-")
+    assert not refusal, refusal
+    put(c.b + "/f", b"o" * PAGE)
+    reader = Reader(lambda: os.open(c.dir + "/mnt/other/f", os.O_RDONLY), mapped)
+    kill_at_once(map(int, get("/sys/fs/cgroup/freezer/pod/cgroup.procs").split())), replace(c.b + "/f")
+    if reader.ask() == b"o":
+        return "after another mount's fsync had returned, a mapping beside a killed container showed replaced bytes"
 
 
 @case(*ONE_SERVER, bug="W90")

@@ -215,3 +215,9 @@ def path_that_climbs_from_a_link_names_another_directory(c):
 def remount_without_a_helper_succeeds_and_changes_nothing(c):
     if run("mount", "--internal-only", "-o", "remount,credential=/absent", c.a) == 0:
         return "a remount with a credential that does not exist succeeded"
+
+
+@case("--servers", "1", "--mounts", "1", bug="H1102")
+def df_of_local_disks_waits_for_a_stuck_mount(c):
+    if f" {c.a}\n".encode() in subprocess.check_output(["df", "--local", "--type", "fuseblk.baton", "--type", "tmpfs"]):
+        return "`df -l` takes the mount for a local disk, and so asks it"

@@ -68,7 +68,8 @@ impl Mount {
 
     /// What was mounted, such as a block device.
     pub fn source(&self) -> PathBuf {
-        unescape(self.fields().nth_back(1).unwrap_or_default())
+        let source = self.fields().nth_back(1).unwrap_or_default();
+        unescape(source.strip_prefix(b"baton:").unwrap_or(source))
     }
 
     /// What it shows of its file system.

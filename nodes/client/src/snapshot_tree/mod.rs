@@ -70,7 +70,7 @@ impl PastNode {
         self.version.1 == Era::default()
     }
 
-    /// For how long the names in this directory may be cached, and its attributes.
+    /// For how long the names in this directory may be cached.
     pub fn names_last(&self) -> Duration {
         if self.is_the_list() { Duration::ZERO } else { SnapshotTree::CACHED_FOR }
     }

@@ -11,7 +11,7 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use baton_fuse::InodeProbe;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
@@ -217,6 +217,8 @@ fn unmount_covered(mount: &Mount, table: &Table, root: &OwnedFd, probe: &InodePr
     let (peer, lever) = (peer?, lever?);
     let pull = || -> Result<()> {
         baton_fuse::enter_private_namespace()?;
+        // An old kernel passes nothing on to the slaves of a peer that is attached nowhere.
+        attach(&peer, &open("/".as_ref())?)?;
         attach(&lever, &open(mount.point())?)?;
         mount_change(link_to(&lever), MountPropagationFlags::PRIVATE)?;
         let spot = Path::new(&link_to(&lever)).join(below);
@@ -226,5 +228,7 @@ fn unmount_covered(mount: &Mount, table: &Table, root: &OwnedFd, probe: &InodePr
     };
     std::thread::scope(|scope| {
         std::thread::Builder::new().spawn_scoped(scope, pull)?.join().expect("it does not panic")
-    })
+    })?;
+    ensure!(!Table::read()?.has(mount), "Linux has passed it over");
+    Ok(())
 }
