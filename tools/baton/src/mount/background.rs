@@ -31,10 +31,14 @@ pub fn announce_waiting(why: &str) {
 }
 
 pub fn announce_ready() {
-    // After a reload, the unit's main process is the replacement.
-    let _ =
-        sd_notify::notify(false, &[NotifyState::MainPid(std::process::id()), NotifyState::Ready]);
-    if is_the_daemon() {
+    if !is_the_daemon() {
+        let _ = sd_notify::notify(false, &[NotifyState::Ready]);
+    } else {
+        // After a reload, the unit's main process is the replacement.
+        let _ = sd_notify::notify(
+            false,
+            &[NotifyState::MainPid(std::process::id()), NotifyState::Ready],
+        );
         // Whoever started us shows the warnings that it finds in the log.
         crate::logging::flush();
         // The terminal that started us may now close.
