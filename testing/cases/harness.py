@@ -5,6 +5,7 @@ from collections.abc import Callable
 BATON = os.path.abspath(os.environ.get("BATON", "target/release/baton"))
 CLONE_NEWNS, CLONE_NEWNET, MNT_DETACH = 0x20000, 0x40000000, 2
 libc = ctypes.CDLL(None, use_errno=True)
+WITHOUT_KEEPERS = ("--keepers", "0")
 cases = {}
 
 
@@ -17,20 +18,22 @@ class Case:
     kernel: str | None
     busy: bool
     fails: str | None
+    is_twin: bool = False
 
     @property
     def name(self):
         """Such as `locks::holders::flock_outlives_its_close`."""
-        return f"{self.function.__module__}.{self.function.__name__}".replace(".", "::")
+        return f"{self.function.__module__}.{self.function.__name__}".replace(".", "::") + "_without_keepers" * self.is_twin
 
 
-def case(*up, bug, small=None, kernel=None, busy=False, fails=None):
+def case(*up, bug, small=None, kernel=None, busy=False, fails=None, twin=False):
     """`up` are flags of `baton up`. They may name {dir}, and {small}: a tmpfs of that size. README.md explains the rest."""
     assert fails in (None, "always", "sometimes"), f"a case fails always or sometimes, not {fails!r}"
 
     def register(function):
-        it = Case(function, up, bug, small, kernel, busy, fails)
-        assert cases.setdefault(it.name, it) is it, f"two cases are called {it.name}"
+        first = Case(function, up, bug, small, kernel, busy, fails)
+        for it in [first, dataclasses.replace(first, up=(*up, *WITHOUT_KEEPERS), is_twin=True)] if twin else [first]:
+            assert cases.setdefault(it.name, it) is it, f"two cases are called {it.name}"
         return function
     return register
 
@@ -156,7 +159,7 @@ class Bystander:
 
 
 class Cluster:
-    """Three servers, and mounts `a` and `b`."""
+    """Three servers, three keepers, and mounts `a` and `b`."""
 
     def __init__(self, folder):
         self.dir, self.small = folder + "/cluster", folder + "/small"

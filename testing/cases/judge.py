@@ -45,7 +45,6 @@ def play(name: str, folder: str) -> None:
             os.mkdir(cluster.small)
             subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + case.small, "none", cluster.small])
         flags = with_more_options([flag.format(dir=cluster.dir, small=cluster.small) for flag in case.up])
-        flags += [] if "--keepers" in flags else ["--keepers", os.environ.get("KEEPERS", "0")]
         assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
         verdict = case.function(cluster) or (f"{BROKE}a thread died of {deaths[0]!r}" if deaths else "ok")
     except Exception as error:

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use baton_keeper::log::{FOREIGN, WENT_BACK};
 use baton_protocol::store::StoreError;
 use baton_protocol::{Tick, Timestamp};
 use parking_lot::Mutex;
@@ -63,6 +64,8 @@ pub enum Kind {
     LogWaits,
     /// The subject is a shard that carries on through the store, without most of its keepers.
     LogUnvouched,
+    /// The subject is the file system, whose level is below that of keepers.
+    NoKeepers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,7 +78,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 17] = [
+    pub const ALL: [Kind; 18] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -93,6 +96,7 @@ impl Kind {
         Kind::KeeperDown,
         Kind::LogWaits,
         Kind::LogUnvouched,
+        Kind::NoKeepers,
     ];
 
     /// The first version of the wire that has it.
@@ -124,6 +128,7 @@ impl Kind {
             Kind::KeeperDown => "keeper_down",
             Kind::LogWaits => "log_waits",
             Kind::LogUnvouched => "log_unvouched",
+            Kind::NoKeepers => "no_keepers",
         }
     }
 
@@ -133,14 +138,14 @@ impl Kind {
                 Severity::Warning
             }
             Kind::UncachedNames | Kind::SnapshotsFailing => Severity::Warning,
-            Kind::CredentialExpires | Kind::LostLocks => Severity::Warning,
+            Kind::CredentialExpires | Kind::LostLocks | Kind::NoKeepers => Severity::Warning,
             // The servers that say so are the well ones, which nothing should restart.
             Kind::NoProgress | Kind::KeeperDown | Kind::LogUnvouched => Severity::Warning,
             _ => Severity::Error,
         }
     }
 
-    fn advice(self) -> &'static str {
+    pub fn advice(self) -> &'static str {
         match self {
             Kind::Damaged => "Have the store repair the object, and run `baton fsck`",
             Kind::StoreFull | Kind::StoreNearlyFull => {
@@ -180,6 +185,9 @@ impl Kind {
                  `baton keepers found --help`"
             }
             Kind::LogUnvouched => "Start the keepers. Until then, a takeover would wait for them",
+            Kind::NoKeepers => {
+                "Start three and run `baton keepers add`, or for a cluster on one machine `baton up DIR --keepers 3`"
+            }
             Kind::Newer => {
                 "Leave the object as it is, and give every server the release that wrote it"
             }
@@ -208,6 +216,11 @@ impl Problem {
     /// A client has met damage, which may be over. `/health` tells only of the present, and leaves it out.
     pub fn is_a_past_event(&self) -> bool {
         (self.kind, self.severity) == (Kind::Damaged, Severity::Warning)
+    }
+
+    /// The keepers know of a later state of the store, or of a file system that has replaced it.
+    pub fn is_an_older_store(&self) -> bool {
+        self.kind == Kind::Damaged && [WENT_BACK, FOREIGN].iter().any(|it| self.detail.contains(it))
     }
 }
 

@@ -15,8 +15,14 @@ use crate::node::{FIRST_SHARD, Node};
 /// A takeover that goes well waits for the keepers for less than this.
 const LOG_GAP: Duration = Duration::from_millis(500);
 const SURVEY_GAP: Duration = Duration::from_secs(2);
+const FILE_SYSTEM: &str = "the file system";
 
 pub fn start(hosting: &Arc<Hosting>) {
+    if !hosting.node.level().has_keepers() {
+        let detail =
+            "every change waits for the store, and an older copy of the store may be served";
+        hosting.node.problems.raise(Kind::NoKeepers, FILE_SYSTEM, detail);
+    }
     tokio::spawn(watch_logs(hosting.clone()));
     tokio::spawn(watch_keepers(hosting.clone()));
 }
@@ -37,8 +43,12 @@ pub async fn survey(node: &Node) -> Vec<KeeperReport> {
 
 async fn watch_logs(hosting: Arc<Hosting>) {
     let (problems, mut waited) = (&hosting.node.problems, BTreeMap::new());
+    while !hosting.node.level().has_keepers() {
+        sleep(SURVEY_GAP).await;
+    }
+    problems.clear(Kind::NoKeepers, FILE_SYSTEM);
     loop {
-        sleep(if hosting.node.level().has_keepers() { LOG_GAP } else { 4 * SURVEY_GAP }).await;
+        sleep(LOG_GAP).await;
         let mut waiting = BTreeMap::new();
         for LogReport { shard, replication, .. } in logs(&hosting) {
             let subject = format!("shard {shard}");

@@ -1,8 +1,9 @@
 """A call that is refused has changed nothing, and a quota refuses what would add."""
 import ctypes, errno, mmap, os, time
-from harness import background, case, error_of, get, libc, put, run
+from harness import background, case, error_of, get, libc, put
 from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.processes import wait_until
+from helpers.stores import refuse_log
 
 MIB = 1 << 20
 
@@ -25,7 +26,7 @@ def zero_range_that_fails_erases_synced_bytes(c):
         return f"fallocate gave {error}, and left {left.count(b'x')} old bytes in a file of {len(left)}"
 
 
-@case("--servers", "1", "--read-lease", "4s", bug="U16")
+@case(*IN_MEMORY, "--servers", "1", "--read-lease", "4s", small="256M", bug="U16", twin=True)
 def change_that_fails_as_the_log_is_refused_is_made_later(c):
     """The server accepts the early changes before it knows of the refusal. It knows that it has not made the late ones."""
     def changes(top):
@@ -42,14 +43,15 @@ def change_that_fails_as_the_log_is_refused_is_made_later(c):
     for folder in (f"{c.b}/{when}/{n}" for when in ("early", "late") for n in range(1, 5)):
         os.makedirs(folder), put(folder + "/f", b"x")
     errors = {}
-    assert run("mount", "--bind", "-o", "ro", log := c.dir + "/store/log/0", log) == 0
+    mend = refuse_log(c, 0)
     calls = start("early")
     assert wait_until(lambda: c.times_logged("server-0", "refuse")), "the server has not noticed"
     time.sleep(4)
     for call in start("late"):
         call.join(20)
     assert [errors.get(("late", it)) for it in changes("")] == ["EIO"] * 4, f"the late changes have not all failed: {errors}"
-    assert run("umount", "-l", log) == 0 and wait_until(lambda: not error_of(put, c.b + "/after", b"x"))
+    mend()
+    assert wait_until(lambda: not error_of(put, c.b + "/after", b"x"))
     for call in calls:
         call.join()
     for (when, name), error in errors.items():

@@ -61,4 +61,4 @@ def content(path):
 def start_again_on(c, url, **how):
     """Replaces the case's cluster by one on that store, with one server and one mount."""
     must(c, "down", c.dir), shutil.rmtree(c.dir)
-    must(c, "up", c.dir, "--servers", "1", "--mounts", "1", "--write-lease", "4s", "--keepers", os.environ.get("KEEPERS", "0"), "--store", url, **how)
+    must(c, "up", c.dir, "--servers", "1", "--mounts", "1", "--write-lease", "4s", "--store", url, **how)

@@ -1,9 +1,10 @@
 """Starting, stopping, copying and adopting stores."""
-import contextlib, errno, glob, json, os, signal, socket, subprocess, tempfile, time
+import contextlib, errno, fcntl, glob, json, os, signal, socket, struct, subprocess, tempfile, time
 from harness import BATON, background, get, put, run
 
 SPLIT = ("--store", "{dir}/meta,data={dir}/data")
 WRITE_BACK = 13  # A changed directory is written to its pages after 10 s.
+FS_IOC_SETFLAGS, FS_IMMUTABLE_FL = 0x40086602, 0x10
 ALONE = ("--servers", "1", "--mounts", "1", "--read-lease", "500ms")
 
 
@@ -81,6 +82,11 @@ def stop_servers(c, how=signal.SIGTERM):
     stop(c, "server-0", "server-1", "server-2", how=how)
 
 
+def stop_all_but_the_keepers(c):
+    """For servers that are then started by hand."""
+    stop(c, "mount-0", "mount-1"), stop_servers(c)
+
+
 def up(c, seconds=40):
     return c.baton("up", c.dir, seconds=seconds) == 0
 
@@ -115,6 +121,40 @@ def adopt(url):
 
 def records(metadata, shard=0):
     return sorted(glob.glob(f"{metadata}/log/{shard}/*+"))
+
+
+def index_of(metadata, shard=0):
+    """The path of a replicated log's index, or None for a log of objects."""
+    return path if os.path.exists(path := f"{metadata}/index/{shard}+") else None
+
+
+def end_of_log(metadata):
+    """Returns a function that takes from shard 0's log, in the folder that it is given, all that has been stored since."""
+    if index := index_of(metadata):
+        older = get(index)
+        return lambda folder: put(index_of(folder), older)
+    kept = len(records(metadata))
+    return lambda folder: [os.unlink(record) for record in records(folder)[kept:]]
+
+
+def refuse_log(c, shard):
+    """The store on the small tmpfs refuses to write one shard's log, until the function that this returns is called."""
+    if not (index := index_of(c.small + "/store", shard)):
+        assert run("mount", "--bind", "-o", "ro", log := f"{c.small}/store/log/{shard}", log) == 0
+        return lambda: subprocess.check_call(["umount", "-l", log])
+    # A swap may replace the file between its opening and the change of its flags.
+    while True:
+        with open(index) as file:
+            fcntl.ioctl(file, FS_IOC_SETFLAGS, struct.pack("l", FS_IMMUTABLE_FL))
+            if os.path.samestat(os.fstat(file.fileno()), os.stat(index)):
+                return lambda: subprocess.check_call(["chattr", "-i", index])
+            fcntl.ioctl(file, FS_IOC_SETFLAGS, struct.pack("l", 0))
+
+
+def commits(c):
+    """How many records the logs have had, since each is sent to the keepers."""
+    keepers = json.loads(said(c, "keepers", "list", c.dir, "--json")[1])["keepers"]
+    return max(it["status"]["contents"]["appends"] for it in keepers if it["status"])
 
 
 def settle_on_pages(c, mount=None):

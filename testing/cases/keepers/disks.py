@@ -92,6 +92,7 @@ def three_lost_disks(c):
     assert (open_logs := logs_with_members())
     assert c.baton("up", c.dir) != 0
     must(c, "keepers", "found", c.dir, "--store-is-current")
+    assert c.baton("up", c.dir) != 0
     if not wait_for(lambda: {log: "lost their disks" in why for log, why in problems(c, "log_waits").items()} == dict.fromkeys(open_logs, True), PATIENCE):
         return f"nobody knows where the logs of {open_logs} end, and status has {problems(c)} and {status(c)['logs']}"
     c.baton("down", c.dir), must(c, "adopt", store, "--discard-newer", "--in-place"), heal(c)

@@ -1,9 +1,9 @@
 """Giving a file system keepers, and changing them, under load."""
 import os, shutil
-from harness import case, get, put
+from harness import WITHOUT_KEEPERS, case, get, put
 from helpers.commands import command, must
-from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, status
-from helpers.lab import start, wait_for
+from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, problems, status
+from helpers.lab import PATIENCE, start, wait_for
 
 
 def start_keeper(c, name, port, machine=None):
@@ -15,10 +15,15 @@ def start_keeper(c, name, port, machine=None):
     return f"{name}={address}"
 
 
-@case(bug="R1")
+@case(*WITHOUT_KEEPERS, bug="R1")
 def gaining_keepers(c):
     load = Load(c)
+    must(c, "up", c.dir), must(c, "upgrade")
+    if status(c)["level"] != 16 or not problems(c, "no_keepers"):
+        return f"without keepers the level is {status(c)['level']}, and the problems are {problems(c)}"
     must(c, "up", c.dir, *WITH_KEEPERS)
+    if not wait_for(lambda: not problems(c, "no_keepers"), PATIENCE):
+        return "status still says that there are no keepers"
     if not commits_through(c) or status(c)["level"] != 17:
         return f"the logs have not gone over to the keepers: {status(c)['logs']}"
     if wrong := load.symptom("with the first keepers"):
@@ -27,7 +32,7 @@ def gaining_keepers(c):
     return load.symptom("after the first takeovers from keepers") or load.end()
 
 
-@case(bug="R1")
+@case(*WITHOUT_KEEPERS, bug="R1")
 def first_keepers_that_will_not_do(c):
     """The level stays as it was."""
     a, b, twin, d = (start_keeper(c, name, 7440 + it, name[0]) for it, name in enumerate(["a", "b", "b2", "d"]))
@@ -73,7 +78,7 @@ def spare_keeper(c):
     return load.symptom("after the dead keeper was removed") or load.end()
 
 
-@case(bug="R1")
+@case(*WITHOUT_KEEPERS, bug="R1")
 def store_from_before_the_keepers(c):
     store = c.dir + "/store"
     must(c, "down", c.dir), shutil.copytree(store, store + ".old"), must(c, "up", c.dir, *WITH_KEEPERS)

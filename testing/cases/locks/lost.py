@@ -1,11 +1,11 @@
 """Processes that have lost a lock, and the changes that they still have under way."""
 import fcntl, mmap, os, signal, struct, subprocess, time
 from harness import background, case, child, error_of, get, libc, put, run
-from helpers.constants import SHORT_LEASE
+from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.locks import LONG_LEASES, Worker, another_writer, changes_behind_a_reader, lock_files, lose_a_lock
 from helpers.processes import wait_until
 from helpers.shards import directory, extra_mount
-from helpers.stores import within
+from helpers.stores import refuse_log, within
 
 
 @case(*SHORT_LEASE, bug="L9")
@@ -225,7 +225,7 @@ def truncate_after_an_eviction_for_not_flushing(c):
         return f"an evicted mount cut a synced file from {before} bytes to {after}, after its lock had passed to another"
 
 
-@case("--read-lease", "4s", bug="L69")
+@case(*IN_MEMORY, "--read-lease", "4s", small="256M", bug="L69", twin=True)
 def failed_change_that_is_made_after_its_lock_has_passed_on(c):
     """The lock is at another shard, whose log is taken. A shard accepts changes for half a read lease after the first refusal."""
     os.mkdir(c.a + "/locks")
@@ -234,11 +234,11 @@ def failed_change_that_is_made_after_its_lock_has_passed_on(c):
         put(f"{c.a}/{name}", b"x")
     first, second = (os.open(it + "/locks/lock", os.O_RDWR) for it in (c.a, c.b))
     fcntl.flock(first, fcntl.LOCK_EX)
-    assert run("mount", "--bind", "-o", "ro", log := c.dir + "/store/log/0", log) == 0
+    mend = refuse_log(c, 0)
     outcome = within(20, os.unlink, c.a + "/frame")
     background(fcntl.flock, first, fcntl.LOCK_UN)
     seen = within(10, fcntl.flock, second, fcntl.LOCK_EX) or within(10, get, c.b + "/frame")
-    assert run("umount", "-l", log) == 0
+    mend()
     deadline = time.time() + 30
     while within(30, put, c.b + "/after", b"x"):
         assert time.time() < deadline, "the shard does not recover"
@@ -247,7 +247,7 @@ def failed_change_that_is_made_after_its_lock_has_passed_on(c):
         return f"an unlink gave {outcome}, and was made after the lock's next holder had read the file"
 
 
-@case("--servers", "2", "--read-lease", "10s", "--write-lease", "60s", bug="L69")
+@case(*IN_MEMORY, "--servers", "2", "--read-lease", "10s", "--write-lease", "60s", small="256M", bug="L69", twin=True)
 def failed_truncate_leaves_old_pages_to_the_locks_next_holder_on_its_mount(c):
     """They would go anyway after about 4 s, with the read lease."""
     os.mkdir(c.a + "/locks")
@@ -258,13 +258,13 @@ def failed_truncate_leaves_old_pages_to_the_locks_next_holder_on_its_mount(c):
     fcntl.flock(first, fcntl.LOCK_EX)
     fd, null = os.open(c.a + "/frame", os.O_RDONLY), os.open("/dev/null", os.O_WRONLY)
     assert os.sendfile(null, fd, 0, 9) == 3 and os.pread(fd, 9, 0) == b"old"
-    assert run("mount", "--bind", "-o", "ro", log := c.dir + "/store/log/0", log) == 0
+    mend = refuse_log(c, 0)
     outcome = within(20, os.truncate, c.a + "/frame", 1)
     fcntl.flock(first, fcntl.LOCK_UN), fcntl.flock(second, fcntl.LOCK_EX)
     deadline = time.time() + 2.5
     while (seen := within(10, os.sendfile, null, fd, 0, 9)) == 3 and time.time() < deadline:
         time.sleep(0.05)
-    assert run("umount", "-l", log) == 0
+    mend()
     deadline = time.time() + 30
     while within(30, put, c.a + "/after", b"x"):
         assert time.time() < deadline, "the shard does not recover"

@@ -1,10 +1,10 @@
 """What it costs others that a mount has, or could have, stores in a mapping."""
-import ctypes, glob, mmap, os, random, select, signal, time
+import ctypes, mmap, os, random, select, signal, time
 from harness import background, busy_core, case, child, demote, error_of, get, libc, put, timed
 from helpers.constants import PAGE
 from helpers.files import mapped, send
 from helpers.lab import wait_for
-from helpers.stores import within
+from helpers.stores import commits, within
 
 
 @case(bug="H55")
@@ -99,12 +99,7 @@ def two_mounts_that_store_hold_up_an_fsync(c):
         return f"with no fault, a write with its fsync or a link took {max(waits):.0f} s"
 
 
-def commits(c):
-    """How many objects the log has had. On a slow store each of them is a wait."""
-    return max(int(os.path.basename(path)[:16], 16) for path in glob.glob(c.dir + "/store/log/0/0*"))
-
-
-@case(bug="H24")
+@case("--servers", "1", bug="H24")
 def pages_with_many_stores_share_their_commits(c):
     size = 256 * PAGE
     put(c.a + "/f", bytes(size + 1))

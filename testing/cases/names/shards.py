@@ -1,8 +1,9 @@
 """Changes of names that involve several shards."""
 import base64, hashlib, os, random, signal, socket, ssl, struct, time
 from harness import BATON, background, case, child, error_of, get, put, run
+from helpers.constants import IN_MEMORY
 from helpers.shards import BOUND, address, directory, extra_mount, freeze_a_reader, mount
-from helpers.stores import within
+from helpers.stores import refuse_log, within
 
 
 def waited(call, patience):
@@ -176,11 +177,10 @@ def rename_behind_a_dead_loser(c):
         return "a rename had not ended after 45 s, behind the turn of a mount that had been frozen for longer"
 
 
-@case(bug="W15")
+@case(*IN_MEMORY, small="256M", bug="W15", twin=True)
 def mode_of_a_directory_that_is_kept(c):
     os.mkdir(c.a + "/private", 0o755)
-    log = c.dir + "/store/log"
-    assert run("mount", "--bind", "-o", "ro", log, log) == 0
+    mend = refuse_log(c, 0)
     try:
         if within(5, os.chmod, c.a + "/private", 0o700):
             return None
@@ -188,4 +188,4 @@ def mode_of_a_directory_that_is_kept(c):
         if not error_of(os.stat, c.b + "/private") and (mode := os.stat(c.b + "/private").st_mode & 0o777) != 0o700:
             return f"chmod 700 had returned, and another mount's stat then gave {mode:o}"
     finally:
-        run("umount", "-l", log)
+        mend()

@@ -1,9 +1,10 @@
 """A directory's times and link count, as other mounts show them."""
 import glob, os, select, signal, subprocess, threading, time
 from harness import background, case, child, error_of, get, put, run
+from helpers.constants import IN_MEMORY
 from helpers.processes import wait_until
 from helpers.shards import directory
-from helpers.stores import within
+from helpers.stores import refuse_log, within
 
 
 def times(path):
@@ -33,11 +34,11 @@ def paused_mount_shows_a_directorys_old_times(c):
         return "after a mkdir had returned, a paused mount showed the directory's old times"
 
 
-@case("--servers", "2", bug="U14")
+@case(*IN_MEMORY, "--servers", "2", small="256M", bug="U14", twin=True)
 def directory_shows_old_times_behind_a_rename_that_the_store_has_stopped(c):
     """Directories are renamed into /out, whose log is then refused. That stops some rounds' last rename halfway."""
     directory(c, "in", 0), directory(c, "out", 1), put(c.a + "/out/frame", b"x")
-    log, made, stop = c.dir + "/store/log/1", [], threading.Event()
+    made, stop = [], threading.Event()
 
     def rename():
         while not stop.is_set():
@@ -48,13 +49,14 @@ def directory_shows_old_times_behind_a_rename_that_the_store_has_stopped(c):
         stop.clear()
         renamer = background(rename)
         time.sleep(0.3)
-        assert run("mount", "--bind", "-o", "ro", log, log) == 0
+        mend = refuse_log(c, 1)
         stop.set(), renamer.join(3)
         left, shown = within(20, os.listdir, c.b + "/in"), within(20, os.stat, c.b + "/out")
         if not isinstance(left, str) and not isinstance(shown, str) and shown.st_nlink < 2 + len(made) - len(left):
             return f"{len(made) - len(left)} directories had left for another, which showed {shown.st_nlink} links"
         assert shown != "a hang" and within(20, get, c.b + "/out/frame") == b"x", "no path leads through the directory"
-        assert run("umount", "-l", log) == 0 and wait_until(lambda: not error_of(put, c.b + "/out/frame", b"x"))
+        mend()
+        assert wait_until(lambda: not error_of(put, c.b + "/out/frame", b"x"))
         renamer.join()
 
 

@@ -2,7 +2,7 @@
 import fcntl, os, time
 from harness import case, error_of, get, put
 from helpers.lab import ask, wait_for
-from helpers.stores import address, frame, mount, said, servers, start, within
+from helpers.stores import address, frame, mount, said, servers, start, stop_all_but_the_keepers, within
 
 TLS = ("--servers", "2", "--mounts", "1", "--gateways", "1", "--tls")
 
@@ -97,7 +97,8 @@ def server_and_gateway_take_up_a_renewal(c):
 @case("--servers", "3", "--mounts", "1", "--tls", bug="H205")
 def credential_of_all_servers_expires(c):
     os.mkdir(c.a + "/far"), put(c.a + "/far/frame", frame("p"))
-    assert c.baton("move", "/far", "--to", "server-1") == 0 and c.baton("down", c.dir) == 0
+    assert c.baton("move", "/far", "--to", "server-1") == 0
+    stop_all_but_the_keepers(c)
     pem, store = issue(c, "servers", "server"), c.dir + "/store"
     for number, at in enumerate(servers(c)):
         start(c, f"server-{number}", "server", store, "--name", f"server-{number}", "--listen", at, "--tls=on", "--credential", pem)

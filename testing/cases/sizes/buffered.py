@@ -1,12 +1,9 @@
 """Writes that stay in their buffer although another mount follows the file."""
-import ctypes, glob, mmap, os, random, signal, time
+import ctypes, mmap, os, random, signal, time
 from harness import background, case, libc, put
 from helpers.constants import PAGE
 from helpers.files import by_io_uring, size_without_sync
-
-
-def log_records(c):
-    return max(int(os.path.basename(it).rstrip("+"), 16) for it in glob.glob(c.dir + "/store/log/0/*+"))
+from helpers.stores import commits
 
 
 def mapped_bytes(fd, length):
@@ -19,10 +16,10 @@ def mapped_bytes(fd, length):
 @case("--servers", "1", bug="H201")
 def each_line_of_a_followed_log_costs_a_commit(c):
     put(c.a + "/log", b"started\n")
-    reader, writer, before = os.open(c.b + "/log", os.O_RDONLY), os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), log_records(c)
+    reader, writer, before = os.open(c.b + "/log", os.O_RDONLY), os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), commits(c)
     for _ in range(400):
         os.write(writer, b"x" * 50)
-    if (records := log_records(c) - before) > 100:
+    if (records := commits(c) - before) > 100:
         return f"400 lines took {records} log records"
     assert os.read(reader, 10 * PAGE) == b"started\n" + b"x" * 20_000
 

@@ -1,6 +1,6 @@
 """What the list of a volume's snapshots says, and whether those on it can be read."""
 import glob, os, resource, signal, time
-from harness import case, child, error_of, get, put, run
+from harness import WITHOUT_KEEPERS, case, child, error_of, get, put, run
 from helpers.commands import begin, beside, command, must
 from helpers.processes import wait_until
 from helpers.stores import frame, shown, within
@@ -83,8 +83,9 @@ def mtime_of_the_list_of_snapshots_goes_back(c):
         return "a restart has changed the mtime of .snapshot"
 
 
-@case("--servers", "2", "--mounts", "0", bug="P650")
+@case(*WITHOUT_KEEPERS, "--servers", "2", "--mounts", "0", bug="P650")
 def snapshot_after_a_log_has_lost_many(c):
+    """Only a log of objects can lose one record in its middle."""
     must(c, "volume", "create", "/v"), must(c, "import", beside(c, "empty"), "/v/shot"), must(c, "pin", "/v/shot", "--to", "server-1")
     # A checkpoint may just have emptied the log.
     for number in range(10):

@@ -1,22 +1,23 @@
 """Heads, anchors, checkpoints and logs that are old, missing or damaged."""
 import glob, os, random, shutil, signal, subprocess, time
-from harness import BATON, background, case, child, error_of, get, put, run
+from harness import BATON, WITHOUT_KEEPERS, background, case, child, error_of, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.constants import SHORT_LEASE
 from helpers.links import await_broken_links
 from helpers.stores import (
-    ALONE, SPLIT, WRITE_BACK, address, adopt, copy, frame, mount, records, said, serve, servers, settle_on_pages, shown, start, stop, up, within,
+    ALONE, SPLIT, WRITE_BACK, address, adopt, copy, end_of_log, frame, index_of, mount, records, said, serve, servers, settle_on_pages, shown, start,
+    stop, up, within,
 )
 
 CEPH_LOCAL = os.path.abspath("scripts/ceph-local")
 
 
-@case("--servers", "1", bug="K46")
+@case("--servers", "1", bug="K46", twin=True)
 def calls_wait_for_ever_on_a_damaged_log(c):
     put(c.a + "/f", b"x")
     c.signal("server-0", signal.SIGKILL), await_broken_links(c, "server-0")
-    records = [path for path in sorted(glob.glob(c.dir + "/store/log/0/**", recursive=True)) if os.path.isfile(path)]
-    put(records[-2], bytes(len(get(records[-2]))))
+    path = index_of(c.dir + "/store") or records(c.dir + "/store")[-2]
+    put(path, bytes(len(get(path))))
     background(c.baton, "up", c.dir)
     (caller := background(error_of, os.mkdir, c.a + "/shot")).join(30)
     assert b"damaged" in get(c.dir + "/log/server-0.log"), "the server met no damage"
@@ -106,11 +107,11 @@ def log_after_fsyncs(c, count):
     return 64 * sum(name.startswith("log/0/") for name in rados("ls"))
 
 
-@case("--servers", "1", "--mounts", "0", bug="H6")
+@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "0", bug="H6")
 def checkpoint_that_rados_refuses(c):
-    """Eight busy directories move to one server at the same time."""
+    """Eight busy directories move to one server at the same time. The objects of a log show whether it is trimmed."""
     def play(url):
-        assert c.baton("up", c.dir, "--store", url, "--servers", "9") == 0 and c.baton("balancer", "off") == 0
+        assert c.baton("up", c.dir, "--store", url, "--servers", "9", *WITHOUT_KEEPERS) == 0 and c.baton("balancer", "off") == 0
         shots = range(1, 9)
         for n in shots:
             os.mkdir(f"{c.a}/{n}")
@@ -151,18 +152,17 @@ def checkpoint_from_a_slow_store(c):
         return f"80 s after a restart of the server, an fsync has given {outcome}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L18")
+@case(*SHORT_LEASE, *SPLIT, bug="L18", twin=True)
 def takeover_while_the_data_store_is_away(c):
     """The store comes back from an outage without the end of a log, and its data half comes back later."""
     time.sleep(2)
-    kept = len(records(c.dir + "/meta"))
+    lose_the_rest = end_of_log(c.dir + "/meta")
     put(c.a + "/frame", frame("p"))
     time.sleep(3)
     for half in ("meta", "data"):
         os.rename(f"{c.dir}/{half}", f"{c.dir}/{half}-away")
     stop(c, "server-0", how=signal.SIGKILL)
-    for record in records(c.dir + "/meta-away")[kept:]:
-        os.unlink(record)
+    lose_the_rest(c.dir + "/meta-away")
     os.rename(c.dir + "/meta-away", c.dir + "/meta")
     time.sleep(5)
     os.rename(c.dir + "/data-away", c.dir + "/data")
@@ -242,17 +242,16 @@ def older_head_with_nothing_beside_it(c):
     assert sorted(os.listdir(c.b + "/shot")) == ["one", "two"]
 
 
-@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L19")
+@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L19", twin=True)
 def log_that_loses_what_its_anchor_has_yet_to_cover(c):
     """Putting the anchor back stands for a crash of every server before its next write."""
     time.sleep(2)
     anchor = get(path := glob.glob(c.dir + "/data/data/*/anchor.0+")[0])
-    kept = len(records(c.dir + "/meta"))
+    lose_the_rest = end_of_log(c.dir + "/meta")
     put(c.a + "/frame", frame("p"))
     stop(c, "server-0", "mount-0", "mount-1", how=signal.SIGKILL)
     put(path, anchor)
-    for record in records(c.dir + "/meta")[kept:]:
-        os.unlink(record)
+    lose_the_rest(c.dir + "/meta")
     if up(c, 15) and within(10, get, c.b + "/frame") == "ENOENT":
         return "a file that was synced just before every server died is gone with the end of the log"
 
@@ -281,8 +280,9 @@ def status_while_a_takeover_waits_for_the_data_store(c):
     return "status does not say why a shard is not served"
 
 
-@case("--servers", "2", "--mounts", "1", bug="W107")
+@case(*WITHOUT_KEEPERS, "--servers", "2", "--mounts", "1", bug="W107")
 def fsck_of_a_shard_that_cannot_start(c):
+    """`store_that_lacks_a_run` does the same to a replicated log."""
     os.mkdir(c.a + "/shot")
     assert c.baton("move", "/shot", "--to", "server-1") == 0
     put(c.a + "/shot/frame", b"x")
@@ -298,9 +298,9 @@ def fsck_of_a_shard_that_cannot_start(c):
         return f"a log record is lost and another object is junk, and fsck says {report!r}"
 
 
-@case(*ALONE, bug="W107")
+@case(*WITHOUT_KEEPERS, *ALONE, bug="W107")
 def fsck_after_the_metadata_has_moved_out_of_the_store(c):
-    """The old pages are left among the blocks. What becomes of them matters to nobody."""
+    """The old pages are left among the blocks. What becomes of them matters to nobody. Its server is started by hand, and alone."""
     assert c.baton("down", c.dir) == 0
     copy(store := c.dir + "/store", c.dir + "/meta"), shutil.rmtree(c.dir + "/meta/data")
     assert adopt(url := f"{c.dir}/meta,data={store}") and serve(c, url, at=servers(c)[0])

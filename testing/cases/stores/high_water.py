@@ -1,6 +1,6 @@
 """Stores that have gone back in time, and look whole from inside."""
 import glob, os, shutil, signal, time
-from harness import BATON, case, get, put, run
+from harness import BATON, WITHOUT_KEEPERS, case, get, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.stores import SPLIT, copy, put_back, records, replace_the_machines, said, serve, stop, up, within
 
@@ -18,7 +18,7 @@ def lose_a_sync_that_no_anchor_covers(c):
     put_back(c.dir + "/meta"), put(path, anchor)
 
 
-@case(*ONE, *SPLIT, bug="U3")
+@case(*ONE, *SPLIT, bug="U3", twin=True)
 def metadata_put_back_behind_a_stalled_anchor(c):
     lose_a_sync_that_no_anchor_covers(c)
     if up(c):
@@ -28,8 +28,9 @@ def metadata_put_back_behind_a_stalled_anchor(c):
         return "the older metadata cannot be adopted"
 
 
-@case(*ONE, *SPLIT, bug="L19")
+@case(*WITHOUT_KEEPERS, *ONE, *SPLIT, bug="L19")
 def metadata_put_back_under_servers_with_empty_disks(c):
+    """vouching.py has the same with keepers, which need no note."""
     lose_a_sync_that_no_anchor_covers(c)
     replace_the_machines(c, trusts_store=False)
     is_up, words = said(c, "up", c.dir)
@@ -39,8 +40,9 @@ def metadata_put_back_under_servers_with_empty_disks(c):
     assert c.baton("up", c.dir, "--trust-store") == 0 and c.baton("down", c.dir) == 0 and up(c, 100)
 
 
-@case(*ONE, bug="U3")
+@case(*WITHOUT_KEEPERS, *ONE, bug="U3")
 def server_needs_no_disk_for_its_note(c):
+    """With keepers it needs no note."""
     assert c.baton("down", c.dir) == 0
     os.environ |= {"STATE_DIRECTORY": "/dev/null/state", "BATON_TRUST_STORE": "1"}
     if not up(c) or within(30, put, c.a + "/note", b"synced"):

@@ -1,6 +1,9 @@
-"""Copies of the metadata that lack something. `adopt` must refuse them and change nothing, or lose nothing."""
+"""Copies of the metadata that lack something. `adopt` must refuse them and change nothing, or lose nothing.
+
+The cases without keepers take single records out of a log of objects.
+"""
 import glob, os, shutil, signal, subprocess
-from harness import BATON, case, get, put, run
+from harness import BATON, WITHOUT_KEEPERS, case, get, put, run
 from helpers.stores import ALONE, SPLIT, adopt, copy, frame, mount, records, said, serve, settle_on_pages, stop, up, within
 
 FILES = {f"frame-{n}": frame(chr(65 + n), 100_000) for n in range(20)}
@@ -30,7 +33,7 @@ def adopt_without(c, *lacks):
     assert up(c) and not lost_from(c.a)
 
 
-@case(*ALONE, *SPLIT, bug="L441")
+@case(*WITHOUT_KEEPERS, *ALONE, *SPLIT, bug="L441")
 def copy_that_lacks_some_of_its_log(c):
     fill(c.a)
     assert c.baton("down", c.dir) == 0
@@ -43,14 +46,14 @@ def records_from(c, word):
     return [os.path.relpath(it, c.dir + "/meta") for it in log[next(n for n, it in enumerate(log) if word in get(it)):]]
 
 
-@case(*ALONE, *SPLIT, bug="L441")
+@case(*WITHOUT_KEEPERS, *ALONE, *SPLIT, bug="L441")
 def copy_that_lacks_its_last_records_and_the_note_of_its_end(c):
     fill(c.a)
     assert c.baton("down", c.dir) == 0
     return adopt_without(c, [*records_from(c, b"frame-10"), "end"])
 
 
-@case(*ALONE, *SPLIT, bug="L441")
+@case(*WITHOUT_KEEPERS, *ALONE, *SPLIT, bug="L441")
 def copy_that_lacks_its_checkpoint_or_its_pages(c):
     fill(c.a)
     first = records(c.dir + "/meta")[1]
@@ -60,7 +63,7 @@ def copy_that_lacks_its_checkpoint_or_its_pages(c):
     return adopt_without(c, ["snap"], ["dir"], ["log", "end"])
 
 
-@case(*ALONE, *SPLIT, bug="L441")
+@case(*WITHOUT_KEEPERS, *ALONE, *SPLIT, bug="L441")
 def copy_whose_last_record_is_only_in_the_note_of_its_end(c):
     os.mkdir(c.a + "/the-last-change")
     stop(c, "server-0", "mount-0", how=signal.SIGKILL)
@@ -73,6 +76,17 @@ def copy_whose_last_record_is_only_in_the_note_of_its_end(c):
     assert has_adopted or not is_carried, words
     if has_adopted and not (up(c) and os.path.isdir(c.a + "/the-last-change")):
         return "adopt dropped a confirmed mkdir"
+
+
+@case(*ALONE, *SPLIT, bug="L441")
+def copy_that_lacks_some_of_a_replicated_log(c):
+    fill(c.a)
+    while not glob.glob(c.dir + "/meta/snap/0/*+"):
+        settle_on_pages(c)
+    for n in range(2):
+        put(f"{c.a}/in-a-run-{n}", frame("r", 15_000))
+    assert c.baton("down", c.dir) == 0
+    return adopt_without(c, ["index"], ["run"], ["index", "run"], ["shard"], ["snap"], ["dir"])
 
 
 @case("--servers", "1", "--mounts", "0", bug="L440")

@@ -4,7 +4,9 @@ from harness import BATON, Cluster, background, case, error_of, get, put, run
 from helpers.buckets import Bucket, bucket, copy_bucket
 from helpers.constants import SHORT_LEASE
 from helpers.gateways import APART, settings, what_is_wrong_with
-from helpers.stores import SPLIT, address, copy, elsewhere, frame, mount, replace_the_machines, serve, servers, shown, start, stop, up, within
+from helpers.stores import (
+    SPLIT, address, copy, elsewhere, frame, mount, replace_the_machines, serve, servers, shown, start, stop, stop_all_but_the_keepers, up, within,
+)
 
 
 @case(*APART, small="1G", bug="L4")
@@ -37,7 +39,7 @@ def mount_on_a_machine_that_sees_another_store(c):
 @case("--servers", "1", "--mounts", "0", "--store", "{dir}-store", bug="H85")
 def up_of_an_old_directory_whose_store_is_in_use(c):
     assert c.baton("down", c.dir) == 0
-    assert run(BATON, "up", other := c.dir + "2", "--store", c.dir + "-store", "--servers", "1", "--mounts", "0") == 0
+    assert run(BATON, "up", other := c.dir + "2", "--store", c.dir + "-store", "--servers", "1", "--mounts", "0", "--trust-store") == 0
     if c.baton("up", c.dir) == 0:
         return "`up` took the store from a cluster that was running on it"
     assert run(BATON, "down", other) == 0 and c.baton("up", c.dir) == 0
@@ -276,7 +278,7 @@ def store_in_the_image_of_a_container(c):
 def store_by_other_paths(c):
     """A symbolic link, a bind mount and `mv` make no copy."""
     put(c.a + "/frame", frame("p"))
-    assert c.baton("down", c.dir) == 0
+    stop_all_but_the_keepers(c)
     os.rename(c.dir + "/data", c.dir + "/moved")
     os.mkdir(c.dir + "/bound")
     for half in ("meta", "moved"):

@@ -1,12 +1,16 @@
-"""Stores that have been put back from a backup."""
+"""Stores that have been put back from a backup.
+
+The cases that copy a backup over a trimmed log need a log of objects. `backup_on_top_of_a_quiet_log` has a replicated one.
+"""
 import ctypes, errno, glob, os, shutil, signal, struct, subprocess, time
-from harness import BATON, case, get, libc, put, run
+from harness import BATON, WITHOUT_KEEPERS, case, get, libc, put, run
 from helpers.buckets import Bucket, bucket, copy_bucket
 from helpers.commands import begin, command, end_of, must, start_again_on
 from helpers.constants import SHORT_LEASE
+from helpers.lab import ask, at_home, wait_for
 from helpers.stores import (
-    ALONE, SPLIT, WRITE_BACK, address, adopt, back_up, copy, elsewhere, frame, mount, put_back, records, replace_the_machines, serve, servers,
-    settle_on_pages, shown, start, stop, stop_servers, up, within,
+    ALONE, SPLIT, WRITE_BACK, address, adopt, back_up, copy, elsewhere, end_of_log, frame, mount, put_back, records, replace_the_machines, serve,
+    servers, settle_on_pages, shown, start, stop, stop_servers, up, within,
 )
 
 
@@ -24,10 +28,10 @@ def restore(c):
     stop_servers(c)
     shutil.rmtree(c.dir + "/meta")
     copy(c.dir + "/meta-copy", c.dir + "/meta")
-    assert adopt(url := f"{c.dir}/meta,data={c.dir}/data")
-    for n, at in enumerate(servers(c)):
-        start(c, f"server-{n}", "server", url, "--name", f"server-{n}", "--listen", at, *["--tls=on"] * os.path.exists(c.dir + "/credentials"))
-    time.sleep(5)
+    assert adopt(f"{c.dir}/meta,data={c.dir}/data")
+    # It may go on waiting for the mounts from before.
+    start(c, "up", "up", c.dir)
+    assert wait_for(lambda: at_home(ask(c.dir, "status")) == 3, 60), "the restored store is not served"
 
 
 @case(*SHORT_LEASE, *SPLIT, bug="L16")
@@ -66,17 +70,16 @@ def making_do_with_an_older_directory(c):
             return f"after a mkdir in /tmp, a synced file in /shows gives {shown(left)}, and the new directory lists {names}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L16")
+@case(*SHORT_LEASE, *SPLIT, bug="L16", twin=True)
 def files_made_after_a_log_was_given_up(c):
     """The store has lost the end of a log. The servers say: "To give up all that is newer, run baton adopt"."""
     time.sleep(1)
-    kept = len(records(c.dir + "/meta"))
+    lose_the_rest = end_of_log(c.dir + "/meta")
     put(c.a + "/old", frame("o"))
     time.sleep(WRITE_BACK)
     stop(c, "mount-0", "mount-1")
     stop_servers(c, how=signal.SIGKILL)
-    for record in records(c.dir + "/meta")[kept:]:
-        os.unlink(record)
+    lose_the_rest(c.dir + "/meta")
     assert run(BATON, "adopt", f"{c.dir}/meta,data={c.dir}/data", "--discard-newer", "--accept-incomplete") == 0
     if not up(c):
         return None
@@ -87,7 +90,7 @@ def files_made_after_a_log_was_given_up(c):
             return f"a new file took the place of an old one, which gave {shown(old)}. Once that was rewritten, the new one gave {shown(new)}"
 
 
-@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L16")
+@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L16", twin=True)
 def restore_on_top_of_newer_metadata(c):
     """All of a backup is copied over the metadata, as `rados import` or `aws s3 sync` would, and adopted.
     `adopt` would refuse it with a restart after the backup, or with the later checkpoint."""
@@ -180,7 +183,7 @@ def adopt_of_the_original_with_an_old_bucket_of_the_same_name(c):
     assert adopt_the_copy(), "that is how a data store is moved"
 
 
-@case(*SHORT_LEASE, "--tls", bug="S10")
+@case(*SHORT_LEASE, "--tls", bug="S10", twin=True)
 def whole_store_put_back_without_adopt(c):
     """As when a snapshot of the pool is rolled back."""
     file = c.dir + "/stolen.pem"
@@ -192,7 +195,7 @@ def whole_store_put_back_without_adopt(c):
         return "a credential that had been revoked can write again"
 
 
-@case(*SHORT_LEASE, bug="L16")
+@case(*SHORT_LEASE, bug="L16", twin=True)
 def mount_that_outlives_a_store_put_back_without_adopt(c):
     back_up(c, "store")
     put(c.a + "/newer", frame("o"))
@@ -207,9 +210,9 @@ def mount_that_outlives_a_store_put_back_without_adopt(c):
             return f"a descriptor from before truncated another file, which was synced since: {shown(left)} are left"
 
 
-@case(*SHORT_LEASE, "--servers", "1", bug="L16")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, "--servers", "1", bug="L16")
 def mount_that_outlives_a_snapshot_put_back(c):
-    """No server has started since the snapshot, so only the log's length tells. The other mount has seen nothing newer."""
+    """No server has started since the snapshot, so only the log's length tells. The other mount has seen nothing newer. Keepers would refuse the store."""
     os.mkdir(c.b + "/older")
     for name in ("mount-1", "server-0"):
         c.signal(name, signal.SIGSTOP)
@@ -227,7 +230,7 @@ def mount_that_outlives_a_snapshot_put_back(c):
         return f"a change in a directory of the past that was given up gives {outcome}, and another directory has {os.listdir(c.b + '/other')}"
 
 
-@case(*SHORT_LEASE, "--tls", bug="S10")
+@case(*SHORT_LEASE, "--tls", bug="S10", twin=True)
 def authority_put_back_under_running_servers(c):
     file, store = c.dir + "/stolen.pem", c.dir + "/store"
     assert run(BATON, "credential", "issue", store, "stolen", "--role", "read-write", "--output", file) == 0
@@ -269,7 +272,7 @@ def two_names(c):
     assert get(c.b + "/old") == frame("o")
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L57")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, bug="L57")
 def backup_on_top_of_a_directory_that_had_no_head_yet(c):
     rename_and_copy_the_backup_on_top(c, back_up, "meta")
     if not adopt(url := f"{c.dir}/meta,data={c.dir}/data"):
@@ -279,7 +282,7 @@ def backup_on_top_of_a_directory_that_had_no_head_yet(c):
     return two_names(c)
 
 
-@case(*SHORT_LEASE, bug="L68")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, bug="L68")
 def whole_backup_on_top_that_is_started_without_adopt(c):
     rename_and_copy_the_backup_on_top(c, back_up, "store")
     replace_the_machines(c)
@@ -295,7 +298,7 @@ def whole_backup_on_top_that_is_started_without_adopt(c):
         return "once servers had tried the store and raised its claims, adopt found nothing amiss"
 
 
-@case(*SHORT_LEASE, "--servers", "1", bug="L68")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, "--servers", "1", bug="L68")
 def snapshot_of_a_running_server_on_top(c):
     """No record has a later term than the claim."""
     rename_and_copy_the_backup_on_top(c, snapshot, "store")
@@ -306,7 +309,7 @@ def snapshot_of_a_running_server_on_top(c):
     return two_names(c)
 
 
-@case("--servers", "1", "--mounts", "1", bug="L68")
+@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "1", bug="L68")
 def backup_on_top_of_a_log_that_was_just_trimmed_to_its_end(c):
     """The server is killed before its next record, which comes within a quarter of a second."""
     store = c.dir + "/store"

@@ -1,6 +1,6 @@
 """Full stores, and statfs."""
 import os, time
-from harness import background, case, error_of, put, run
+from harness import WITHOUT_KEEPERS, background, case, error_of, put, run
 from helpers.stores import frame, within
 
 
@@ -40,8 +40,9 @@ def fill_the_inodes(c, make, remove):
         return f"with {os.statvfs(c.small).f_ffree} inodes left, removals gave {errors}"
 
 
-@case("--store", "{small}/store", small="64M", bug="H111")
+@case(*WITHOUT_KEEPERS, "--store", "{small}/store", small="64M", bug="H111")
 def directories_use_up_the_inodes(c):
+    """Only a log of objects takes an inode for each change."""
     return fill_the_inodes(c, lambda path: (os.mkdir(path), put(path + "/scene", b"x" * 100)), lambda path: os.unlink(path + "/scene"))
 
 

@@ -2,11 +2,11 @@
 import fcntl, glob, multiprocessing, os, signal, socket, threading, time
 from harness import BATON, background, case, child, error_of, get, put, run
 from helpers.buckets import Bucket, bucket
-from helpers.constants import SHORT_LEASE
+from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.gateways import APART, failure_within
 from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, preloading, restart_with
 from helpers.shards import BOUND, directory, mount
-from helpers.stores import address, frame, start, within
+from helpers.stores import address, frame, refuse_log, start, within
 
 
 @case(*SHORT_LEASE, bug="L6")
@@ -212,24 +212,24 @@ class Writer:
             return f"a healthy mount has {left} of its {self.written} written bytes left, its fsync gave {error}, and its lock is {'free' if is_free else 'held'}"
 
 
-@case("--mounts", "3", bug="L6")
+@case(*IN_MEMORY, "--mounts", "3", small="256M", bug="L6", twin=True)
 def writer_beside_another_shards_refused_log(c):
     c.baton("balancer", "off")
     directory(c, "work", 0), directory(c, "shot", 1)
-    writer, log = Writer(c.a + "/work/f", c.a + "/work/lock"), c.dir + "/store/log/1"
+    writer = Writer(c.a + "/work/f", c.a + "/work/lock")
     # A frozen reader keeps the link from being decided for a moment.
     os.path.exists(mount(c, 2) + "/shot/g")
     c.signal("mount-2", signal.SIGSTOP)
     background(error_of, os.link, c.b + "/work/f", c.b + "/shot/g")
     time.sleep(0.5)
-    assert run("mount", "--bind", "-o", "ro", log, log) == 0
+    mend = refuse_log(c, 1)
     try:
         c.signal("mount-2", signal.SIGCONT)
         time.sleep(3)
         background(error_of, get, mount(c, 2) + "/work/f")
         time.sleep(32)
     finally:
-        run("umount", "-l", log)
+        mend()
     return writer.verdict(c.b + "/work/f", c.b + "/work/lock")
 
 

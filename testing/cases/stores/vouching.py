@@ -1,6 +1,6 @@
 """Keepers vouch for the store, so no older copy of it is served, whatever the servers remember."""
 import glob, os, shutil, signal, time
-from harness import BATON, background, case, get, put, run
+from harness import BATON, WITHOUT_KEEPERS, background, case, get, put, run
 from helpers.stores import back_up, copy, frame, mount, put_back, replace_the_machines, said, serve, servers, stop, stop_servers, up, within
 
 KEEPERS = ("--keepers", "3", "--servers", "1", "--mounts", "1", "--read-lease", "1s")
@@ -132,7 +132,7 @@ def backup_on_top_of_a_quiet_log(c):
     assert get(c.a + "/old") == frame("o") and os.listdir(c.a + "/d") == []
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5")
+@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "0", bug="L5")
 def store_from_before_the_keepers_under_a_server_that_has_never_served_it(c):
     """Such a copy names no keepers."""
     back_up(c, "store")

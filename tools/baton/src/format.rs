@@ -43,7 +43,9 @@ impl LeaseArgs {
 
 pub async fn run(Args { url, leases, .. }: Args) -> anyhow::Result<()> {
     baton_server::format(&url, leases.or(Leases::default())).await?;
-    say!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
+    say!("Formatted. Next, start three keepers, as `baton keeper --help` says, and:");
+    say!("  baton keepers add {url} NAME=HOST:PORT NAME=HOST:PORT NAME=HOST:PORT");
+    say!("  baton server {url} --name NAME --listen HOST:PORT");
     say!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
     if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {
         say!("Clients will hold keys to the metadata too; METADATA,data=DATA keeps it apart.");

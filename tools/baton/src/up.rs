@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use baton_net::admin::{ServerStatus, Status};
+use baton_net::admin::{ClusterProblem, ServerStatus, Status};
 use baton_net::keepers::Keeper;
 use baton_net::problems::Kind;
 use baton_net::security::Role;
@@ -94,6 +94,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let keepers_started = local.start_keepers().await?;
     if has_keepers {
         local.list_keepers().await?;
+        local.found_new_keepers(args.trust.trust_store).await?;
     }
     let servers_started = start_servers(&local).await;
     if servers_started.is_err() {
@@ -310,6 +311,7 @@ pub async fn start_servers(local: &Local) -> anyhow::Result<()> {
         {
             Ok(dialer) => {
                 let status = dialer.status().await?;
+                refuse_an_older_store(&status, &servers).await?;
                 match status.problems.iter().find(|it| it.problem.kind == Kind::LogWaits) {
                     Some(it) => ensure!(
                         waits_since.get_or_insert_with(Instant::now).elapsed() < KEEPER_PATIENCE,
@@ -329,6 +331,18 @@ pub async fn start_servers(local: &Local) -> anyhow::Result<()> {
         progress(&format!("{} of {} servers ready", servers.len() - late.len(), servers.len()));
         sleep(GLANCE).await;
     }
+}
+
+/// Stops the servers that this command has started, since every remedy begins with that.
+async fn refuse_an_older_store(status: &Status, servers: &[Process]) -> anyhow::Result<()> {
+    let started = || servers.iter().filter(|it| it.was_started());
+    let is_news = |it: &&ClusterProblem| started().any(|server| it.servers.contains(&server.name));
+    let mut refusals = status.problems.iter().filter(|it| it.problem.is_an_older_store());
+    let Some(ClusterProblem { problem, .. }) = refusals.find(is_news) else { return Ok(()) };
+    for server in started() {
+        server.ended(Instant::now()).await;
+    }
+    bail!("{}: {}", problem.subject, problem.detail)
 }
 
 fn unready<'a>(dialer: &Dialer, status: &Status, servers: &'a [Process]) -> Vec<&'a Process> {

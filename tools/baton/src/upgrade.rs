@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use baton_net::admin::Request;
+use baton_net::problems::Kind;
 use baton_protocol::Level;
 
 use crate::output::Output;
@@ -28,9 +29,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     // Once the level is in the store, a server that lags only uses it later.
     target::have_all_follow(&dialer, Request::Upgrade(level), |it| it.level >= level, SPREADING)
         .await?;
-    args.output.print(&serde_json::json!({ "level": level, "was": was }), || match was < level {
-        true => format!("The cluster has gone from level {was} to level {level}."),
-        false => format!("The cluster is at level {was} already."),
+    let level = level.max(was);
+    args.output.print(&serde_json::json!({ "level": level, "was": was }), || {
+        let outcome = match was < level {
+            true => format!("The cluster has gone from level {was} to level {level}."),
+            false => format!("The cluster is at level {was} already."),
+        };
+        match level.has_keepers() {
+            true => outcome,
+            false => {
+                format!("{outcome}\nThe next level needs keepers. {}.", Kind::NoKeepers.advice())
+            }
+        }
     });
     Ok(())
 }

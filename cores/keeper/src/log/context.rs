@@ -8,11 +8,10 @@ use crate::index::Index;
 use crate::message::{Caller, KeeperName, Subject};
 use crate::notes::Notes;
 
-pub(super) const WENT_BACK: &str = "the store has gone back: it has had a later state of this log. Put the \
+pub const WENT_BACK: &str = "the store has gone back: it has had a later state of this log. Put the \
     newest store back, or try `baton keepers repair`. To give up all that is newer, run `baton adopt`";
 pub(super) const MISSING: &str = "it is missing";
-pub(super) const FOREIGN: &str =
-    "most keepers belong to another file system, which has replaced this one";
+pub const FOREIGN: &str = "most keepers belong to another file system, which has replaced this one";
 
 pub(super) struct Context {
     pub setup: Setup,

@@ -26,7 +26,8 @@ use baton_log::{Answer, Event, Log, Output, Progress, Tag};
 use baton_protocol::Tick;
 use bytes::Bytes;
 
-use self::context::{Context, FOREIGN, MISSING, WENT_BACK};
+use self::context::{Context, MISSING};
+pub use self::context::{FOREIGN, WENT_BACK};
 use self::owner::{Owner, SwapLost};
 use self::reader::Reader;
 pub use self::repair::{Finding, Repair};

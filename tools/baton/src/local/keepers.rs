@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use baton_net::keepers::KeeperReport;
 use baton_server::{KeeperAt, KeeperOrders, Roster};
 
 use super::{Local, Process};
@@ -107,6 +108,27 @@ impl Local {
         }
         self.settings.keepers_added = self.settings.keepers.len();
         self.save()
+    }
+
+    /// If every keeper has an empty disk, as in a new directory for a store that has been served, only the
+    /// operator can vouch for the store.
+    pub async fn found_new_keepers(&self, is_store_trusted: bool) -> anyhow::Result<()> {
+        let orders = KeeperOrders::open(&self.store()).await?;
+        let is_new = |it: &KeeperReport| {
+            it.status
+                .as_ref()
+                .is_some_and(|it| !it.contents.is_founded && it.contents.subjects == 0)
+        };
+        if orders.list().await?.iter().all(is_new) {
+            ensure!(
+                is_store_trusted,
+                "the keepers have empty disks, so they cannot tell the store from an older copy of it. \
+                 Use the directory that has their disks or, if you know that the store is the newest, \
+                 add --trust-store"
+            );
+            orders.found().await?;
+        }
+        Ok(())
     }
 
     fn keeper_addresses(&self) -> Vec<KeeperAt> {

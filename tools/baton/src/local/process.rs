@@ -47,6 +47,11 @@ impl Process {
         self.pid().is_some()
     }
 
+    /// By this command.
+    pub fn was_started(&self) -> bool {
+        self.child.is_some()
+    }
+
     pub fn start(&mut self) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(std::env::current_exe()?);
