@@ -30,6 +30,14 @@ def with_more_options(flags: list[str]) -> list[str]:
     return [*flags[:at], f"{flags[at]},{more}", *flags[at + 1:]]
 
 
+def keep_rings_in_memory(cluster: Cluster, folder: str) -> None:
+    """On a busy machine's disk keepers are so often late that most commits would go through the store."""
+    os.mkdir(rings := folder + "/rings")
+    subprocess.check_call(["mount", "-t", "tmpfs", "none", rings])
+    os.mkdir(cluster.dir)
+    os.symlink(rings, cluster.dir + "/keepers")
+
+
 def play(name: str, folder: str) -> None:
     """Runs the case in this process. What it returns goes into a file, so that no crash can pass for a symptom."""
     importlib.import_module(".".join(name.split("::")[:-1]))
@@ -44,6 +52,7 @@ def play(name: str, folder: str) -> None:
         if case.small:
             os.mkdir(cluster.small)
             subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + case.small, "none", cluster.small])
+        keep_rings_in_memory(cluster, folder)
         flags = with_more_options([flag.format(dir=cluster.dir, small=cluster.small) for flag in case.up])
         assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
         verdict = case.function(cluster) or (f"{BROKE}a thread died of {deaths[0]!r}" if deaths else "ok")

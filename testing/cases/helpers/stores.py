@@ -131,8 +131,9 @@ def index_of(metadata, shard=0):
 def end_of_log(metadata):
     """Returns a function that takes from shard 0's log, in the folder that it is given, all that has been stored since."""
     if index := index_of(metadata):
-        older = get(index)
-        return lambda folder: put(index_of(folder), older)
+        runs = lambda folder: set(glob.glob("run/0/*+", root_dir=folder))
+        older, kept = get(index), runs(metadata)
+        return lambda folder: [put(index_of(folder), older), *(os.unlink(f"{folder}/{it}") for it in runs(folder) - kept)]
     kept = len(records(metadata))
     return lambda folder: [os.unlink(record) for record in records(folder)[kept:]]
 

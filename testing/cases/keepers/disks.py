@@ -1,5 +1,5 @@
 """Keepers whose disks are empty, old, rotten or full when a takeover needs them. Shards may wait, but take no answer back."""
-import os, shutil, signal, time
+import os, signal, time
 from harness import case, get, put
 from helpers.commands import command, must
 from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, heal, kill, lose_disk, problems, ring, rot, status
@@ -88,7 +88,7 @@ def three_lost_disks(c):
         [c.signal(it, signal.SIGCONT) for it in SERVERS], time.sleep(2)
 
     assert wait_for(freeze_with_members, PATIENCE)
-    kill(c, *SERVERS, *KEEPERS, "mount-0", "mount-1"), shutil.rmtree(c.dir + "/keepers")
+    kill(c, *SERVERS, *KEEPERS, "mount-0", "mount-1"), [lose_disk(c, it) for it in KEEPERS]
     assert (open_logs := logs_with_members())
     assert c.baton("up", c.dir) != 0
     must(c, "keepers", "found", c.dir, "--store-is-current")

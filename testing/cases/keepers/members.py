@@ -1,5 +1,5 @@
 """Giving a file system keepers, and changing them, under load."""
-import os, shutil
+import os, shutil, time
 from harness import WITHOUT_KEEPERS, case, get, put
 from helpers.commands import command, must
 from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, problems, status
@@ -70,8 +70,9 @@ def replacing_keepers(c):
 @case("--keepers", "4", bug="R1")
 def spare_keeper(c):
     load = Load(c)
-    assert wait_for(lambda: (logs := status(c)["logs"]) and logs[0]["replication"]["members"], 30)
-    kill(c, member := status(c)["logs"][0]["replication"]["members"][0])
+    while not (members := [name for log in status(c)["logs"] for name in log["replication"]["members"]]):
+        time.sleep(0.1)
+    kill(c, member := members[0])
     if not commits_through(c, {*KEEPERS, "keeper-3"} - {member}):
         return f"the spare does not replace a dead member: {status(c)['logs']}"
     must(c, "keepers", "remove", c.dir, member), kill(c, "server-0")

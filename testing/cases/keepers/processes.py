@@ -2,8 +2,9 @@
 import signal
 from harness import case
 from helpers.commands import must
-from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, problems
+from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, lose_disk, problems, status
 from helpers.lab import PATIENCE, wait_for
+from helpers.stores import replace_the_machines
 
 
 @case(*WITH_KEEPERS, bug="R1")
@@ -34,6 +35,23 @@ def servers_die_with_keepers(c, load):
         heal(c), kill(c, server, keeper)
         if wrong := load.symptom(f"without {server} and {keeper}"):
             return wrong
+    return load.end()
+
+
+@case("--servers", "5", "--read-lease", "1s", bug="R1")
+def any_minority_of_the_servers_machines_is_lost(c):
+    """Each machine goes with its disk. Every server is lost once, and the last pair takes along a keeper that shared a machine."""
+    load = Load(c)
+    for lost in ("server-0", "server-1"), ("server-2", "server-3"), ("server-4", "server-0", "keeper-0"):
+        assert wait_for(lambda: [len(it["replication"]["members"]) for it in status(c)["logs"]] == [3] * 5, PATIENCE), "a log has no segment"
+        kill(c, *lost)
+        if "keeper-0" in lost:
+            lose_disk(c, "keeper-0")
+        if wrong := load.symptom(f"without {', '.join(lost)}"):
+            return wrong
+        if not wait_for(lambda: sum(it["serving"] for server in status(c).get("servers", []) for it in server["shards"]) == 5, PATIENCE):
+            return f"without {', '.join(lost)}, a shard is not served: {problems(c)}"
+        replace_the_machines(c, trusts_store=False), must(c, "up", c.dir)
     return load.end()
 
 

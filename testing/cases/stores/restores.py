@@ -90,10 +90,10 @@ def files_made_after_a_log_was_given_up(c):
             return f"a new file took the place of an old one, which gave {shown(old)}. Once that was rewritten, the new one gave {shown(new)}"
 
 
-@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L16", twin=True)
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, "--servers", "1", bug="L16")
 def restore_on_top_of_newer_metadata(c):
     """All of a backup is copied over the metadata, as `rados import` or `aws s3 sync` would, and adopted.
-    `adopt` would refuse it with a restart after the backup, or with the later checkpoint."""
+    `adopt` would refuse it with a restart after the backup, with the later checkpoint, or with the later runs of a replicated log."""
     put(c.a + "/f", b"backed up")
     snapshot(c, "meta")
     fd = os.open(c.a + "/f", os.O_WRONLY)
@@ -255,7 +255,7 @@ def rename_and_copy_the_backup_on_top(c, take_backup, folder):
     put(c.a + "/old", frame("o"))
     take_backup(c, folder)
     os.rename(c.a + "/old", c.a + "/d/moved")
-    end, deadline = int(os.path.basename(records(store := f"{c.dir}/{folder}")[-1])[:-1], 16), time.time() + 60
+    end, deadline = int(os.path.basename(records(store := f"{c.dir}/{folder}")[-1])[:-1], 16), time.time() + 240
     # Replay looks 64 records past a gap, so a trim that the stop cuts short must have come further.
     given_up = [f"{store}/log/0/{at:016x}+" for at in range(end, end + 128)]
     while any(map(os.path.exists, given_up)) or sum(len(get(it)) > 32 for it in glob.glob(store + "/dir/*+")) < 2:

@@ -13,6 +13,7 @@ use baton_store::{StoreOp, StoreReply};
 use baton_test_stores::LocalCeph;
 use baton_testing::{Cluster, eventually};
 use futures::TryStreamExt;
+use serde_json::Value;
 
 use crate::farm::{Farm, GATEWAYS, MOUNTS, Release, SERVERS, last_words, succeed};
 use crate::nights::Nights;
@@ -28,6 +29,58 @@ fn the_same_on_rados() {
     let (last, ceph) = (Release::last(), LocalCeph::start());
     let store = format!("{},data={}", ceph.rados_url("metadata"), ceph.rados_url("blocks"));
     upgrade_while_rendering(&last, Some(&store));
+}
+
+/// The mounts keep the last release throughout.
+#[test]
+fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
+    let (last, this) = (&Release::last(), &Release::this());
+    let farm = Farm::start(last, &[]);
+    let (cluster, dir) = (&farm.cluster, farm.cluster.dir().to_str().unwrap());
+    let (job, mut nights) = (LongJob::start(cluster), Nights::new(cluster));
+    let mut under_load = |step: &dyn Fn()| {
+        nights.play_without("none");
+        step();
+        job.check(cluster);
+    };
+    let add_keepers = || farm.command(this, &["up", dir, "--keepers=3"]);
+    let await_segments = || {
+        eventually("every log commits through three keepers", || {
+            let status = cluster.json(&["status"]);
+            let members = |log: &Value| log["replication"]["members"].as_array().map(Vec::len);
+            let logs = status["logs"].as_array().unwrap();
+            logs.len() == SERVERS.len() && logs.iter().all(|log| members(log) == Some(3))
+        })
+    };
+
+    for process in [&SERVERS[..], &GATEWAYS[..1]].concat() {
+        under_load(&|| farm.replace(process, this));
+    }
+    under_load(&|| {
+        let why = last_words(add_keepers());
+        assert!(why.contains("gateway-1") && cluster.status().level == Level::L15, "{why}");
+        farm.replace("gateway-1", this);
+    });
+    // Each refuses whenever a server is slow to answer.
+    under_load(&|| {
+        let upgrade = || farm.command(this, &["upgrade"]).status().unwrap().success();
+        eventually("the level is raised", upgrade);
+        eventually("the keepers are added", || add_keepers().status().unwrap().success());
+        await_segments();
+    });
+    // The stand-in replays a log that begins as objects, and closes its segment.
+    under_load(&|| {
+        cluster.kill("server-0");
+        job.check(cluster);
+        let why = last_words(farm.start_of("server-0", last));
+        assert!(why.contains("run a newer release"), "{why}");
+        farm.restart("server-0", this);
+        await_segments();
+    });
+
+    nights.end();
+    job.end(cluster);
+    succeed(farm.command(this, &["fsck", "--deep"]));
 }
 
 /// `mount-0` keeps the last release throughout.
