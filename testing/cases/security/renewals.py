@@ -34,7 +34,8 @@ def expired_credential_fails_calls_until_it_is_renewed(c):
     node = mount(c, "node", servers(c)[0], "--credential", issue(c, "farm", "read-write", "--valid-for", "20s"), "--dirsync")
     fd = os.open(node + "/plate", os.O_RDONLY)
     time.sleep(max(0, ends - time.time()))
-    assert wait_for(lambda: within(30, os.stat, node + "/absent") != "ENOENT", 30)
+    # Each server and gateway looks at the time once a second.
+    assert wait_for(lambda: within(30, os.stat, node + "/absent") != "ENOENT" and isinstance(within(30, os.statvfs, node), str), 30)
     for call, *arguments in (os.mkdir, node + "/shot"), (os.listdir, node), (get, node + "/frame"), (put, node + "/new", b"x"), (os.statvfs, node):
         if (outcome := within(30, call, *arguments)) != "EKEYEXPIRED":
             return f"{call.__name__} gets {outcome!r:.30}"
