@@ -25,7 +25,8 @@ use crate::{Build, Connection, Dialer, Error, Receiver, Sender, names};
 /// The longest record, and what is sent with it.
 pub const KEEPER_MESSAGE_MAX: usize = 2 * MESSAGE_MAX;
 /// Less than an operator waits for the server that asks on its behalf.
-const REPORT: Duration = Duration::from_secs(1);
+/// How long a keeper has to answer a survey that is only shown.
+pub const REPORT: Duration = Duration::from_secs(1);
 const SERVERS_ASKED: usize = 2;
 
 /// A keeper as the roster has it. It is stored.
@@ -161,6 +162,7 @@ pub async fn survey(
     keepers: &[Keeper],
     identity: &Identity,
     credential: &Credential,
+    patience: Duration,
 ) -> Vec<KeeperReport> {
     let ask = async |keeper: &Keeper| {
         let mut connection = greet(keeper, identity, credential, Purpose::Admin).await?;
@@ -171,7 +173,7 @@ pub async fn survey(
         }
     };
     let report = async |keeper: &Keeper| {
-        let answer = timeout(REPORT, ask(keeper)).await.unwrap_or(Err(Error::Silent));
+        let answer = timeout(patience, ask(keeper)).await.unwrap_or(Err(Error::Silent));
         let failure = answer.as_ref().err().map(Error::to_string);
         KeeperReport { keeper: keeper.clone(), status: answer.ok(), failure }
     };

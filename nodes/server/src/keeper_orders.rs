@@ -16,7 +16,8 @@ use tokio::time::{sleep, timeout};
 use crate::revocations::hand_over;
 use crate::{FileSystem, Roster, Superblock, credentials, objects, upgrade};
 
-const FOUNDING: Duration = Duration::from_secs(10);
+/// A keeper that has only just started, on a busy machine, may take seconds to answer.
+const FOUNDING: Duration = Duration::from_secs(20);
 /// Long enough for a takeover, and for each log to swap its index a few times.
 const LEAVING: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(100);
@@ -42,7 +43,7 @@ impl KeeperOrders {
     }
 
     pub async fn list(&self) -> anyhow::Result<Vec<KeeperReport>> {
-        Ok(self.survey(&self.roster().await?.keepers).await)
+        Ok(self.survey(&self.roster().await?.keepers, keepers::REPORT).await)
     }
 
     /// Those that do not answer have no status.
@@ -53,7 +54,7 @@ impl KeeperOrders {
             machine: String::new(),
             is_leaving: false,
         });
-        self.survey(&Vec::from_iter(unlisted)).await
+        self.survey(&Vec::from_iter(unlisted), FOUNDING).await
     }
 
     /// Whether nothing can have been answered through keepers since the file system was made or adopted.
@@ -157,7 +158,7 @@ impl KeeperOrders {
     /// Has each keeper that answers vouch with the notes that it has. Returns them all, as they were found.
     pub async fn found(&self) -> anyhow::Result<Vec<KeeperReport>> {
         ensure!(!self.awaits_first_keepers().await?, "it has no keepers; use `baton keepers add`");
-        let reports = self.list().await?;
+        let reports = self.survey(&self.roster().await?.keepers, FOUNDING).await;
         let answering = Vec::from_iter(reports.iter().filter(|it| it.status.is_some()));
         ensure!(
             2 * answering.len() > reports.len(),
@@ -202,8 +203,8 @@ impl KeeperOrders {
         Ok(None)
     }
 
-    async fn survey(&self, keepers: &[Keeper]) -> Vec<KeeperReport> {
-        keepers::survey(keepers, &self.file_system.identity, &self.credential).await
+    async fn survey(&self, keepers: &[Keeper], patience: Duration) -> Vec<KeeperReport> {
+        keepers::survey(keepers, &self.file_system.identity, &self.credential, patience).await
     }
 
     async fn roster(&self) -> anyhow::Result<Roster> {

@@ -38,7 +38,7 @@ pub fn logs(hosting: &Hosting) -> Vec<LogReport> {
 
 pub async fn survey(node: &Node) -> Vec<KeeperReport> {
     let (keepers, cluster) = (node.roster.borrow().keepers.clone(), node.dialer.cluster());
-    keepers::survey(&keepers, &cluster.identity, &node.admission.own).await
+    keepers::survey(&keepers, &cluster.identity, &node.admission.own, keepers::REPORT).await
 }
 
 async fn watch_logs(hosting: Arc<Hosting>) {

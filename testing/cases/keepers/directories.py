@@ -1,5 +1,5 @@
 """What `baton up` does with its keepers when a directory and a store meet that do not belong together."""
-import os, shutil
+import glob, os, shutil
 from harness import case, get, put
 from helpers.commands import command, must
 from helpers.keepers import SERVERS, commits_through, status
@@ -14,6 +14,14 @@ def new_directory_for_a_store_whose_keepers_are_gone(c):
         return f"with only empty keepers `up` says: {words}"
     must(c, "up", c.dir, "--trust-store")
     assert get(c.b + "/frame") == b"synced" and commits_through(c)
+
+
+@case("--mounts", "0", bug="R1")
+def directory_without_its_settings_gets_another_store(c):
+    must(c, "down", c.dir), os.unlink(c.dir + "/cluster.json")
+    code, words = command(c, "up", c.dir, "--store", c.dir + "-other", "--mounts", "0")
+    if code or len(glob.glob(c.dir + "/keepers*/keeper-0/ring")) != 2:
+        return f"`up` says {words}, and leaves {os.listdir(c.dir)}"
 
 
 @case(bug="L5")

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use baton_net::problems::Kind;
 use baton_test_stores::Disk;
 use baton_testing::{Cluster, command, eventually, refusal, syncfs};
 
@@ -40,7 +41,8 @@ fn copy(from: &Path, to: &Path) {
 fn damaged(cluster: &Cluster) -> Vec<String> {
     let output = cluster.command(&["status", "--json"]).output().unwrap();
     let status: baton_net::admin::Status = serde_json::from_slice(&output.stdout).unwrap();
-    status.problems.into_iter().map(|it| it.problem.subject).collect()
+    let problems = status.problems.into_iter().map(|it| it.problem);
+    problems.filter(|it| it.kind != Kind::NoKeepers).map(|it| it.subject).collect()
 }
 
 #[test]

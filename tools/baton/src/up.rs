@@ -212,7 +212,8 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     let store =
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
-        baton_server::format(&url, leases.or(Leases::default())).await?;
+        let id = baton_server::format(&url, leases.or(Leases::default())).await?.id;
+        local.put_keepers_disks_aside(id)?;
     }
     let file_system = FileSystem::open(&url).await?;
     let is_vouched_for = file_system.superblock.level.has_keepers()

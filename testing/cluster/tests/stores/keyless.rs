@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
+use baton_net::problems::Kind;
 use baton_test_stores::LocalCeph;
 use baton_testing::{Clients, Cluster, binary, command, eventually};
 use bytes::Bytes;
@@ -235,7 +236,8 @@ fn a_new_user_deploys(site: Site) {
         &format!("cmp plate film/b; {}", copy_to("c")),
     );
     keyless("cmp plate film/c");
-    assert_eq!(status().problems, []);
+    let problems = status().problems;
+    assert!(problems.iter().all(|it| it.problem.kind == Kind::NoKeepers), "{problems:?}");
     let log = cluster.log("mount");
     assert!(!log.contains("the store answers servers and not this machine"), "{log}");
     let farm_reads_the_authority = baton(&site.farm, &["credential", "list", url]).output();

@@ -131,6 +131,15 @@ impl Local {
         Ok(())
     }
 
+    /// Those that a new file system finds are another's, which may still need them.
+    pub fn put_keepers_disks_aside(&self, successor: u64) -> anyhow::Result<()> {
+        let disks = self.dir.join("keepers");
+        if fs::read_dir(&disks).is_ok_and(|mut it| it.next().is_some()) {
+            fs::rename(&disks, disks.with_extension(format!("before-{successor:016x}")))?;
+        }
+        Ok(())
+    }
+
     fn keeper_addresses(&self) -> Vec<KeeperAt> {
         let addresses = self.settings.keepers.iter().cloned().enumerate();
         addresses
