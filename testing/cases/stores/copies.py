@@ -1,6 +1,6 @@
 """Copies of a store, adopted or not, beside their original."""
 import glob, os, signal, socket, time
-from harness import BATON, case, get, put, run
+from harness import BATON, WITHOUT_KEEPERS, case, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.constants import SHORT_LEASE
 from helpers.gateways import APART, start_process, what_is_wrong_with
@@ -198,9 +198,9 @@ def adopt_of_a_stopped_original(c):
         assert run(BATON, "adopt", c.dir + "/store", "--discard-newer", "--in-place") == 0, "that is how a backup in its place is adopted"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L5")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, bug="L5")
 def restore_on_top_of_a_log_that_has_not_been_trimmed(c):
-    """The log is then whole, as that of a stopped original is."""
+    """A log of objects is then whole, as that of a stopped original is. A replicated one may be of two times."""
     put(c.a + "/f", b"backed up")
     back_up(c, "meta")
     assert c.baton("down", c.dir) == 0
