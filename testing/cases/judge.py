@@ -54,7 +54,7 @@ def play(name: str, folder: str) -> None:
             subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + case.small, "none", cluster.small])
         keep_rings_in_memory(cluster, folder)
         flags = with_more_options([flag.format(dir=cluster.dir, small=cluster.small) for flag in case.up])
-        assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
+        assert cluster.baton("up", cluster.dir, *flags, seconds=180) == 0, "the cluster did not start"
         verdict = case.function(cluster) or (f"{BROKE}a thread died of {deaths[0]!r}" if deaths else "ok")
     except Exception as error:
         traceback.print_exc()
