@@ -86,6 +86,11 @@ impl Lane {
         self.set(seq, size, Stage::Queued(place));
     }
 
+    /// Whether it is on the link, or at the shard, which has said nothing of it.
+    pub fn is_sent(&self, seq: Seq) -> bool {
+        matches!(self.requests.get(&seq), Some((_, Stage::Sent)))
+    }
+
     /// The next request for which the window has room. It counts as sent.
     ///
     /// More catch-ups than fit in the window let all else go first. They leave from both ends of their

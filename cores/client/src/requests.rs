@@ -16,6 +16,8 @@ use crate::{Handle, LinkId, Stale, Ticket};
 
 /// With each so many unanswered requests, those that have yet to leave are looked at less often.
 const CROWD: usize = 4096;
+/// Of the copies that are due while a request waits at an overloaded server, one in so many is sent.
+const COPIES_IN_A_QUEUE: u32 = 8;
 const PROMPT_REDIRECTS: u32 = 3;
 const REDIRECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -107,6 +109,14 @@ impl Pending {
     /// The same, but a first copy that was redirected does not count.
     pub fn can_arrive_only_by(&self, link: LinkId) -> bool {
         matches!(self.copies, Copies::One(it) | Copies::Several(it) if it == link)
+    }
+
+    fn is_withdrawn(&self, now: Tick) -> bool {
+        self.withdrawn.is_some() || self.is_orphaned || self.is_too_late(now)
+    }
+
+    fn can_do_without_a_copy(&self, now: Tick) -> bool {
+        !self.timeouts.is_multiple_of(COPIES_IN_A_QUEUE) && !self.is_withdrawn(now)
     }
 
     fn resend_at(
@@ -307,9 +317,7 @@ impl Requests {
             }
             pending.copies = pending.copies.and_one_by(link);
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
-            let is_withdrawn =
-                pending.withdrawn.is_some() || pending.is_orphaned || pending.is_too_late(turn.now);
-            let age = if is_withdrawn { Request::WITHDRAWN } else { age };
+            let age = if pending.is_withdrawn(turn.now) { Request::WITHDRAWN } else { age };
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
             let handles = (op.target(), Handle(0))..=(op.target(), Handle(u64::MAX));
             let permit = self.permits.range(handles).next().map(|(_, permit)| *permit);
@@ -591,6 +599,16 @@ impl Requests {
                 self.pending.get_mut(&seq).filter(|it| it.awaits_certainty && is_no_use)
             {
                 it.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease / 8);
+                continue;
+            }
+            if let Some(shard) = waited_at.filter(|it| links.is_in_a_queue(*it))
+                && self.lanes.get(&shard).is_some_and(|lane| lane.is_sent(seq))
+                && let Some(it) = self.pending.get_mut(&seq)
+                && self.map.owner(it.op.target()) == shard
+                && it.can_do_without_a_copy(turn.now)
+            {
+                it.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease);
+                links.use_shard(turn, shard);
                 continue;
             }
             self.dispatch(turn, links, seq);

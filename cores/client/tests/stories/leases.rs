@@ -166,6 +166,19 @@ fn a_link_that_has_given_no_lease_keeps_its_place_at_an_overloaded_server() {
     }
 }
 
+#[test]
+fn a_request_that_waits_at_an_overloaded_server_is_seldom_sent_again() {
+    let copies = [false, true].map(|is_overloaded| {
+        let mut story = Story::new();
+        story.is_overloaded = is_overloaded;
+        story.learn(vec![listing_fact()]);
+        story.look_up(A);
+        story.wait(9000);
+        story.requests().len()
+    });
+    assert!(copies[0] >= 4 && copies[1] <= 1, "{copies:?}");
+}
+
 /// Two names with one hash. XXH3 is easy to solve for 9 to 16 bytes if the first word is a certain one.
 fn twins() -> [Name; 2] {
     const FLIP: [u64; 2] = [0x6782737BEA4239B9, 0xAF56BC3B0996523A];

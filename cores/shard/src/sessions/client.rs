@@ -56,7 +56,7 @@ pub struct ClientSession {
     is_watermark_cut: bool,
     /// A change with data, and when it came. Later ones show whether the client has had its answer.
     sampled: Option<(Seq, ServiceTime)>,
-    /// When they last showed that it has not, a read lease on.
+    /// When they last showed that it has not, a read lease on, or when its link was last left unread.
     lagged: Option<ServiceTime>,
     /// When its present link last brought a renewal that had long had no answer.
     pub(super) unanswered: Option<ServiceTime>,
@@ -199,6 +199,11 @@ impl ClientSession {
                 None => self.sampled = Some((request.seq, cx.served())),
             }
         }
+    }
+
+    /// What it has sent is waiting in the server's own queue, and may renew any of its holds.
+    pub fn note_unread(&mut self, cx: &Context) {
+        self.lagged = Some(cx.served());
     }
 
     /// Its changes are still coming, and whatever it has said since may be behind them.
