@@ -70,12 +70,12 @@ impl Core {
     }
 
     pub fn is_stub(&self, id: Id) -> bool {
-        self.session.losses.is_stub(id)
+        self.session.losses.leniency(id).is_stub
     }
 
     /// Whether the file is incomplete only for stores into mappings from before an expiry.
     pub fn lacks_only_old_stores(&self, id: Id) -> bool {
-        self.session.losses.is_only_of_old_mappings(id)
+        self.check_complete(id).is_err() && self.session.losses.leniency(id).lacks_only_old_stores
     }
 
     /// It rises whenever a write of the current generation is lost, or that generation ends.
@@ -159,10 +159,10 @@ impl Core {
         let is_current = self.files.check_generation(&self.session, handle).is_ok();
         self.session.losses.without_expiry += u64::from(is_current);
         let is_marked = self.files.lose_stores(&mut self.session, id);
-        let was_so = self.check_complete(id).is_ok() || self.lacks_only_old_stores(id);
+        let before = self.session.losses.leniency(id);
         self.session.lose(id, why, vec![bytes], is_marked);
-        if was_so && !is_current {
-            self.session.losses.note_old_mapping(id);
+        if !is_current {
+            self.session.losses.keep_leniency(id, before);
         }
     }
 

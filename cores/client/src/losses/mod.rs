@@ -28,6 +28,15 @@ const PIECES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 /// SQLite empties its shared memory by cutting it to this size, and then maps it.
 const STUB_BYTES_MAX: u64 = 3;
 
+/// The reasons for which writers may still map an incomplete file. Any new loss ends them, but for a store into a
+/// mapping from before an expiry, which was to change nothing anyway.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Leniency {
+    /// This client has cut the file to a [stub](STUB_BYTES_MAX).
+    pub is_stub: bool,
+    pub lacks_only_old_stores: bool,
+}
+
 struct Loss {
     why: Error,
     bytes: RangeSet<u64>,
@@ -37,10 +46,7 @@ struct Loss {
     fails_sync_all: bool,
     /// No mark covered some of it, so that a record of it need not exist.
     is_unmarked: bool,
-    /// This client has since cut the file to a [stub](STUB_BYTES_MAX).
-    is_stub: bool,
-    /// All of it was stored into mappings from before an expiry, which may change nothing.
-    is_of_old_mappings: bool,
+    leniency: Leniency,
     /// It has since been changed ahead of its lost bytes, so it is no log.
     is_rewritten: bool,
 }
@@ -85,7 +91,7 @@ impl Losses {
         let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
         let others = self.pieces - loss.pieces();
         missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
-        (loss.grown, loss.is_stub, loss.is_of_old_mappings) = (self.clock, false, false);
+        (loss.grown, loss.leniency) = (self.clock, Leniency::default());
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
     }
@@ -96,19 +102,19 @@ impl Losses {
         self.mark_maybe_lost(id);
     }
 
-    /// Whether the file is incomplete only for what old mappings have stored.
-    pub fn is_only_of_old_mappings(&self, id: Id) -> bool {
-        self.overflow.is_none() && self.files.get(&id).is_some_and(|it| it.is_of_old_mappings)
+    pub fn leniency(&self, id: Id) -> Leniency {
+        let of_a_whole_file = Leniency { is_stub: false, lacks_only_old_stores: true };
+        let listed = self.files.get(&id).map_or(of_a_whole_file, |it| it.leniency);
+        if self.overflow.is_some() { Leniency::default() } else { listed }
     }
 
-    /// That is so after the loss which has just been recorded.
-    pub fn note_old_mapping(&mut self, id: Id) {
-        self.files.entry(id).and_modify(|it| it.is_of_old_mappings = true);
+    pub fn keep_leniency(&mut self, id: Id, leniency: Leniency) {
+        self.files.entry(id).and_modify(|it| it.leniency = leniency);
     }
 
     /// This client has truncated the file.
     pub fn cut(&mut self, id: Id, size: u64) {
-        self.files.entry(id).and_modify(|it| it.is_stub |= size <= STUB_BYTES_MAX);
+        self.files.entry(id).and_modify(|it| it.leniency.is_stub |= size <= STUB_BYTES_MAX);
         self.repair(id, size..u64::MAX);
     }
 
@@ -126,10 +132,6 @@ impl Losses {
         loss.remove(bytes, self.pieces < PIECES_MAX);
         self.pieces = others + loss.pieces();
         self.forget_if_complete(id);
-    }
-
-    pub fn is_stub(&self, id: Id) -> bool {
-        self.files.get(&id).is_some_and(|it| it.is_stub)
     }
 
     pub fn is_rewritten(&self, id: Id) -> bool {
@@ -235,8 +237,7 @@ impl Loss {
             grown: 0,
             fails_sync_all: false,
             is_unmarked: false,
-            is_stub: false,
-            is_of_old_mappings: false,
+            leniency: Leniency::default(),
             is_rewritten: false,
         }
     }

@@ -27,23 +27,24 @@ impl Files {
         }
         Ok(())
     }
-}
 
-impl OpenFile {
     /// A fetch does not say whether it is for a store or for a copy. So a writer gets pages only of a file that is
-    /// being made anew, or that was whole until the task which it has replaced stored into an old mapping.
-    pub(super) async fn check_fetchable(&self) -> Result<()> {
-        let is_successor = || {
-            self.was_opened_whole.load(Relaxed)
-                && self.file.check_generation().is_ok()
-                && self.file.lacks_only_old_stores()
+    /// being made anew, or that others had taken over whole before an expired task stored into its old mapping.
+    pub(super) async fn check_fetchable(&self, open: &OpenFile) -> Result<()> {
+        let is_a_successor = |it: &OpenFile| it.is_writable() && it.was_opened_whole.load(Relaxed);
+        let is_taken_over = || {
+            open.file.lacks_only_old_stores()
+                && open.file.check_generation().is_ok()
+                && self.any_of(open.node, is_a_successor)
         };
-        match self.file.check_readable().await {
-            Err(_) if self.is_writable() && (self.file.is_stub() || is_successor()) => Ok(()),
+        match open.file.check_readable().await {
+            Err(_) if open.is_writable() && (open.file.is_stub() || is_taken_over()) => Ok(()),
             checked => Ok(checked?),
         }
     }
+}
 
+impl OpenFile {
     /// Whether these bytes continue the file from the end that this descriptor has sought. They then count as an append.
     pub(super) fn continues_from_the_end(&self, bytes: Range<u64>) -> bool {
         let mut end = self.sought_end.lock();

@@ -100,7 +100,7 @@ impl Files {
             }
             let began_at = self.caches.size(node, |size| size.newest_version());
             let pieces = open.file.read_pieces(offset, len).await?;
-            open.check_fetchable().await?;
+            self.check_fetchable(open).await?;
             // A fault passes no gate, and its thread's next may lie beyond the size that the kernel has.
             if !has_shown_size && self.is_unverified(open) {
                 has_shown_size = true;

@@ -97,8 +97,9 @@ fn check_complaints<'h>(
             Some(Reply::Failed(errno)) => std::io::Error::from_raw_os_error(*errno).to_string(),
             _ => continue,
         };
-        // `msync` goes on reporting a loss, whereas SQLite must recover from one.
-        let reports_loss = counts && words.contains(&format!("(os error {})", libc::EIO));
+        // `msync` and a new mapping go on reporting a loss, whereas SQLite must recover from one.
+        let reports = [format!("(os error {})", libc::EIO), format!("signal: {} ", libc::SIGBUS)];
+        let reports_loss = counts && reports.iter().any(|it| words.contains(it));
         let since = if reports_loss {
             whole.get(&client).map_or(0, |&at| at.min(started))
         } else {

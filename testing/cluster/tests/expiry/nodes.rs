@@ -92,7 +92,7 @@ fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
     }
     old[0].0.store(1, b'O');
     assert_eio(old[0].0.sync());
-    // The file now lacks that store, so only the successor's descriptors get its pages.
+    // The file now lacks that store, so only new descriptors get its pages, and only while it is in use.
     assert_eq!(old[1].0.try_load(1), None);
     assert_eq!((first.try_load(0), first.try_load(1)), (Some(b'N'), Some(b'0')));
     assert_eq!(fs::read(&there).unwrap()[..2], *b"N0");
@@ -102,7 +102,9 @@ fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
     assert_eq!(fcntl_lock(&rival, NonBlockingLockShared), Err(Errno::AGAIN));
     drop(old);
     fcntl_lock(&rival, NonBlockingLockShared).unwrap();
-    assert_eq!(Mapping::of(&read_write(&here)).try_load(1), None);
+    assert_eq!(Mapping::of(&read_write(&here)).try_load(1), Some(b'0'));
+    drop((first, second, new));
+    eventually("a copy is refused", || Mapping::of(&read_write(&here)).try_load(1).is_none());
 }
 
 #[test]
