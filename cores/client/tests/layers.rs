@@ -8,7 +8,7 @@ fn imports_run_one_way() {
     let lowest_first = [
         "error", "extents", "interface", "answer", "write_lease", "turn",
         "links", "route", "lane", "requests", "cache", "upper",
-        "losses", "changed", "pace", "quotas", "retries", "session", "files", "client",
+        "losses", "changed", "habits", "pace", "quotas", "retries", "session", "files", "client",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

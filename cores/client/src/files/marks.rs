@@ -4,7 +4,7 @@
 //! leaves nothing behind takes the bytes out again. A hold that has lost a write keeps its mark and gives its buffer up,
 //! which turns the mark into a record.
 //!
-//! Each mark costs a round trip, so only the first few of an open file are exact.
+//! Each mark costs a commit, so only the first few of an open file are exact, and [habits](crate::habits) save some.
 
 use std::ops::Range;
 
@@ -14,12 +14,23 @@ use baton_protocol::{ByteRanges, Id, Mark, Op, Outcome, Tick};
 use super::file::{Change, File};
 use super::{Answered, Files, Write};
 use crate::Error;
+use crate::habits::{FirstWrite, Sequel};
 use crate::session::Session;
 
 const EXACT_MARKS: u8 = 8;
 
+/// The writes since the file was opened, synced or given other attributes.
+#[derive(Default)]
+enum Writes {
+    #[default]
+    None,
+    One(FirstWrite),
+    Several,
+}
+
 #[derive(Default)]
 pub(super) struct Marking {
+    writes: Writes,
     /// The hold's mark, unless that is known to be blank.
     logged: Option<Mark>,
     /// A flush that has been sent may have taken its bytes out.
@@ -59,11 +70,46 @@ impl Marking {
         self.logged = left.map(|it| it.without_bytes());
     }
 
+    /// `None` unless a write of these bytes would be the first.
+    fn first_write(&self, session: &Session, bytes: &Range<u64>) -> Option<FirstWrite> {
+        let is_first = matches!(self.writes, Writes::None) && session.config.origin.is_some();
+        is_first.then(|| FirstWrite::new(bytes, session.config.inline_bytes))
+    }
+
+    /// Whether this write had better be committed than marked.
+    pub fn is_likely_alone(&self, session: &Session, bytes: &Range<u64>) -> bool {
+        self.first_write(session, bytes).is_some_and(|it| session.habits.expects_no_other(it))
+    }
+
+    pub fn note_write(&mut self, session: &mut Session, bytes: &Range<u64>) {
+        let next = self.first_write(session, bytes).map_or(Writes::Several, Writes::One);
+        if let Writes::One(first) = std::mem::replace(&mut self.writes, next) {
+            session.habits.learn(first, Sequel::Write);
+        }
+    }
+
+    pub fn note_open(&mut self) {
+        self.writes = Writes::None;
+    }
+
+    /// A rename may yet follow.
+    pub fn note_close(&self, session: &mut Session) {
+        if let Writes::One(first) = self.writes {
+            session.habits.learn(first, Sequel::Close);
+        }
+    }
+
+    pub fn note_wait(&mut self, session: &mut Session) {
+        if let Writes::One(first) = std::mem::take(&mut self.writes) {
+            session.habits.learn(first, Sequel::Wait);
+        }
+    }
+
     /// What to mark for a write of these bytes to a file of this size.
-    fn reach(&mut self, write: &Write, bytes: Range<u64>, size: u64) -> Range<u64> {
+    fn reach(&mut self, is_one_of_many: bool, bytes: Range<u64>, size: u64) -> Range<u64> {
         let mut marked = self.logged.iter().flat_map(|it| it.bytes.iter());
-        // More is likely to follow an append, or a write that begins where the last has ended.
-        if !matches!(write, Write::At(..)) || marked.any(|it| it.end == bytes.start) {
+        // More is also likely to follow a write that begins where the last has ended.
+        if is_one_of_many || marked.any(|it| it.end == bytes.start) {
             self.exact_marks = EXACT_MARKS;
         }
         if self.exact_marks < EXACT_MARKS {
@@ -104,7 +150,10 @@ impl File {
     /// Has the shard log a mark that covers the write, once no other change is in flight.
     pub fn mark_next_write(&mut self, session: &mut Session, bytes: Range<u64>, size: u64) {
         if let (Some(super::Job::Write(_, write, _)), None) = (self.jobs.front(), &self.change) {
-            let reach = self.marking.reach(write, bytes, size);
+            let first = self.marking.first_write(session, &bytes).filter(|_| size == 0);
+            let is_one_of_many = !matches!(write, Write::At(..))
+                || first.is_some_and(|it| session.habits.expects_a_stream(it));
+            let reach = self.marking.reach(is_one_of_many, bytes, size);
             self.widen_mark(session, Some(reach), false);
         }
     }

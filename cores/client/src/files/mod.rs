@@ -149,6 +149,7 @@ impl Files {
     }
 
     pub fn flush_and_wait(&mut self, session: &mut Session, ticket: Ticket, id: Id, to_read: bool) {
+        self.files.entry(id).and_modify(|file| file.marking.note_wait(session));
         if self.is_dirty(id) {
             let waiter = if to_read { Waiter::Reader(ticket) } else { Waiter::Caller(ticket) };
             self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
@@ -233,6 +234,7 @@ impl Files {
     }
 
     pub fn set_attr(&mut self, session: &mut Session, ticket: Ticket, id: Id, change: AttrChange) {
+        self.entry(session, id).marking.note_wait(session);
         self.submit(session, id, Job::SetAttr(ticket, change));
     }
 

@@ -2,6 +2,7 @@
 
 mod crowds;
 mod guesses;
+mod habits;
 mod leases;
 mod loans;
 mod moves;
