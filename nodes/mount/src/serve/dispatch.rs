@@ -122,19 +122,6 @@ impl FileSystem {
                     None => files.prepare_to_stat(node, caller, &mut attr.value).await,
                 }
                 let is_for_the_size = handle.is_some() || caller.is_the_mount();
-                // A trial: no `stat` calls an incomplete file empty.
-                if !is_for_the_size
-                    && attr.value.size == 0
-                    && client.is_suspect(id)
-                    && crate::caller::may_see_size(caller).await
-                    && client.open(id, baton_client::Access::Read).check_readable().await.is_err()
-                {
-                    match std::env::var("BATON_TRIAL").as_deref() {
-                        Ok("stat-fails") => return Err(Errno::IO.into()),
-                        Ok("one-byte") => std::sync::Arc::make_mut(&mut attr.value).size = 1,
-                        _ => {}
-                    }
-                }
                 if !is_for_the_size {
                     Box::pin(self.caches.show_mode(node, &attr.value)).await?;
                 }
