@@ -83,8 +83,58 @@ These are counted from the code, and not timed.
 | L1309 | Pages that were lent below level 16 stayed unmarked after the upgrade | Fixed. A loan without a mark asks again once in a write lease |
 | P1310 | A failed task's orphan went on under its lost lock | Fixed. `baton run` adopts orphans, and kills them when it fails. It still waits for the command first |
 
+The next section has what became of those that were open.
+
+## The rest of the rule (H1303, L644, W1301, H1305, L1304, W1302, W1005)
+Two things must hold together: nobody on the machine copies or vouches for an incomplete file, and a retry succeeds with no operator. They collide whenever a program recovers by reading its own files.
+
+### A database loses no write (H1303)
+| Option | Verdict |
+|---|---|
+| Exact ranges again, as in 0.2.1 | It mends only a journal that the retry happens to cover. A transaction that has spilled pages needs to read the database, which is refused |
+| Refuse only the reads that touch lost bytes | SQLite rewrites page 1 in every transaction, and reads it before it takes any lock |
+| Let whoever takes the lock anew read | `flock file cp` would copy an incomplete file |
+| Commit every write under any exclusive lock | A task under `flock`, or HDF5, would wait for the store at each piece of a frame |
+| **Commit the writes of a process that has an exclusive lock on a part of a file,** if the descriptor can read | Chosen. Nothing is lost, so nothing is refused |
+
+The request of a write names its process's lock owner, so this reads no `/proc`. A program that the rule misses is as safe as before, and only needs an operator.
+The price, with debug builds and keepers in memory on a busy machine, twice in turn: 100 small transactions took 2.7 and 2.1 s against 2.1 and 1.5. **One transaction of 4 MB took 1.2 and 1.1 s against 0.12 and 0.11.** We did not bound that by buffering again after some writes, since the long transactions are the ones that crashes hit.
+
+### No pages of an incomplete file (L644)
+A writable descriptor got pages if its mount had lost stores or begun to mend the file. Both are gone, so a mapping no longer mends. Two narrow cases remain, and an older test found the second.
+- SQLite empties its `-shm` by cutting it to three bytes, and then maps it. So a file that this mount has cut that far gives pages to writers.
+- After an expiry, a hung task can store into its old mapping, which counts as a loss. While a writer has the file open that found it whole since, writers keep its pages: they see the file without the fenced task's stores, which is right. We first allowed that only to the very descriptor, but by our reading a second SQLite would then have died on the first one's `-shm`.
+
+### Each right to buffer begins with a blank mark (W1301)
+The shard could not tell a mount that had marked nothing from a library that marks nothing, so it listed both as doubtful. A mount now says where it is once on each link, and the shard adds a blank mark to the change that grants the buffer. That takes no commit of its own.
+It also ended a wait that nobody had reported: the next mount could evict its predecessor only through a marked hold, so the retry of a frame that was only created waited a write lease.
+
+### A seek to the end (H1305)
+Linux asks for the size with the handle when a program seeks to the end, and at no other time for a descriptor that can write. Writes that follow on from that size count as appends: they mend nothing, and their sync vouches only for them. A `pwrite` at the same offset still answers for the loss.
+
+### What cannot be fixed
+The trials are in the commit "Try failing a stat, showing one byte, and taking idle pages back".
+
+**L1304.** All that `tar` asks of an empty file is one `fstatat`. So does `mv` or `cp` before it replaces the file, and so does a retry that skips finished frames by `test -s`. The mount gets the same request from all three, and has three possible answers:
+
+| The `stat` of an empty, incomplete file | `tar` | `cp` or `mv` onto it | `ls -l` | `test -s` |
+|---|---|---|---|---|
+| **Says 0, as today** | Packs it as empty | Work | Works | Renders again |
+| Fails | Fails | **Fail until an operator comes** | **Fails** | Renders again |
+| Says 1 byte | Fails | Work | Works | **Skips the frame, and the task is called done** |
+
+Each cell was run. The second row breaks the demand that retries succeed, and the third invents a size and trades this loss for another. Two more answers suit only GNU tar: it opens a file that lacks a read bit, and 1.34 complains of a ctime that moves. A false mode would be copied by `rsync` and `chmod +x`.
+The one true cure is that no file loses all of its bytes: the first write to an empty file would be committed. Each frame would then wait for a block, and a `write` that returns from the buffer is what the main job lives on. [Small files often get that anyway](output-step.md).
+
+**W1302.** `mmap`, `mprotect` and a store into a present page send us no request. So these two runs give the mount the same requests: a program reads a page through a read-only mapping, or it reads the page and then stores into it through a writable one. After `SIGKILL` the shard has only what the mount had sent, so it must answer both alike, and the second has lost a store. `/proc/PID/maps` is out of date as soon as it is read.
+We tried taking pages back after two idle read leases. A file was then whole after a crash 6 s later, and still refused after one at once. It would drop the pages of every quiet mapping by a timer, and each drop can lose a direct read (L14). That trades an error for a loss, so it is not in.
+
+**W1005.** The shard knows only what was logged before a write returned. Two streams that differ only in their last buffered write leave the same log, so a record that the shorter one's rewriting ends would vouch for the longer. To be exact, each write must wait for a commit, as a database's now does.
+
+### The simulator
+In the seeds whose mounts share machines, each mount now has a place of its own, and four of five that are killed are replaced there. The successor has the shards evict its predecessor, and the judges excuse only that one's losses. 100 new seeds passed, with four such replacements.
+
 ## What is left
-- A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store.
-- A mapping through a writable descriptor can still load an incomplete file in two cases, since a fetch does not say whether it is for a store. One is that the mount has begun to mend the file, as SQLite does with its `-shm`. The other is that the mount has itself lost stores into it. We first refused that too, and a hung task's late store then killed a healthy program's new mapping with `SIGBUS`.
+- A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store. A retry that only maps it again needs an operator.
 - A program that trusts `stat` and never opens the file, as `tar` does with an empty one, is told nothing.
 - A mount in another time namespace compares its start with marks by another clock. That concerns only `syncfs` at another place.
