@@ -17,6 +17,8 @@ We traced a mount (`BATON_LOG=baton_mount=trace,baton_client=trace`) and counted
 A frame also takes nine FUSE requests beside those of its path: a lookup, the create, one for attributes, four writes, a flush and a release. A sync is one more. Only the create, the first write and the `fsync` wait for a server, and the lookup in a directory that others are filling.
 Version 0.2.1 waited for one `Show` where a stream took two marks. So the marks' share of the 37% was four commits a task, and that is won back.
 
+In a traced night with moves and tailed logs, a task then waited for 5.1 creates, 5.1 lookups of its new names, 6.6 marks, 1.0 write that went through for a reader of its log, 0.5 warnings of such readers, one sync and one rename.
+
 ## What was built
 A first write must wait for one commit whatever we do. `cores/client/src/habits.rs` picks which, from what followed the mount's earlier first writes. A wrong guess costs a commit or a wider mark, and no answer rests on it.
 
@@ -45,6 +47,8 @@ That build needed 16 writes for its habit, and counted a `close`. `tar` cuts fil
 | Times and modes ride in the flush | One commit of seven, for files that need a block | A refusal of either would fail both, and a flush that is kept could make a change that had failed (U16) |
 | Upload a synced frame's block during its writes | At most the time from its first write to its `fsync`, about 0.4 ms after the mark, beside a block of 4 ms on one machine and 28 on the farm | A frame of 128 KiB is one block, which cannot leave before its last byte. Larger frames already upload each 4 MiB while the next is written |
 | Carry a synced frame inside its flush | The block's wait | It would put the farm's pixels through its hottest shard's log, and suits only frames as small as the benchmark's |
+| Lock the mount's ledger once on arrival and once with the answer | At most 1% of a write | In a profile of 20,000 small writes, the ledger and its lock had 1% of the mount's samples, and the kernel 74%, mostly in waking. A write takes about 40 µs, and the look at its caller in `/proc` is part of that |
+| Call a name absent before its create | Five round trips a task, under the directory's lock | It is a guess. A user who may write a file but not its directory would be refused |
 | A `chmod` or `chown` that changes nothing is skipped | One commit for `rsync`, and one for root's `tar` | It must set the ctime |
 
 Unpacking stays slower than on file systems that answer a create or a `chmod` before it is stored. Its floor is one commit for each call that changes something.
