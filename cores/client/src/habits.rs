@@ -2,7 +2,7 @@
 //!
 //! That write must wait for a commit in any case. Knowing what is likely to follow, the mount picks the one commit
 //! that saves the next. A wrong guess costs a commit, or a wider mark, and never an answer.
-//! `journal/output-step.md` has the counts.
+//! `journal/first-writes.md` has the counts.
 
 use std::ops::Range;
 
