@@ -45,9 +45,6 @@ pub struct Link {
     pub last_empty: Tick,
     /// The one request whose latency is being measured, and when it was taken.
     timed: Option<(Seq, Tick)>,
-    answered: Tick,
-    /// The visits on end for which it has gone ahead.
-    run: u32,
     _seat: Seat,
 }
 
@@ -90,8 +87,6 @@ impl Link {
             weight: Weight::default(),
             last_empty: Tick(0),
             timed: None,
-            answered: Tick(0),
-            run: 0,
             _seat: seat,
         }
     }
@@ -103,16 +98,7 @@ impl Link {
 
     pub fn enqueue(&mut self, step: Step, shares: &mut Shares<LinkId>) {
         if !self.is_away() && !std::mem::replace(&mut self.waits_for[step as usize], true) {
-            if step != Step::Visit {
-                return shares.push(self.credential, step, self.id);
-            }
-            let is_running = self.socket_weight.requests > 0
-                || baton_net::clock::tick() - self.answered < Duration::from_millis(200);
-            self.run = if is_running && self.run < 64 { self.run + 1 } else { 0 };
-            match self.run {
-                0 => shares.push(self.credential, step, self.id),
-                _ => shares.push_running(self.credential, self.id),
-            }
+            shares.push(self.credential, step, self.id);
         }
     }
 
@@ -176,9 +162,6 @@ impl Link {
             | ToClient::Parked { seq, kept: false } => Some(seq),
             _ => None,
         };
-        if answered.is_some() {
-            self.answered = now;
-        }
         let contents = if let ToClient::Reply(reply) = &message { reply.bytes() } else { 0 };
         self.outgoing_bytes += size_of::<ToClient>() + contents;
         self.outgoing.reserve_exact(usize::from(self.outgoing.is_empty()));

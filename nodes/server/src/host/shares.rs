@@ -17,12 +17,6 @@ const CONTEST: Duration = Duration::from_millis(10);
 /// answers, which therefore go before all of a flood.
 const SAVINGS_MAX: Duration = Duration::from_micros(200);
 
-/// A trial: by how many milliseconds a link in the middle of a run of requests goes ahead of others.
-static HEAD_START: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    let millis = std::env::var("BATON_HEAD_START").ok().and_then(|it| it.parse().ok());
-    Duration::from_millis(millis.unwrap_or(0))
-});
-
 /// What a link waits for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -36,20 +30,14 @@ pub enum Step {
 struct Share<T> {
     links: usize,
     /// For each kind of step, the links that wait for it, in order.
-    queues: [VecDeque<(Tick, T)>; 3],
-    /// The links that wait for a visit in the middle of a run of requests.
-    running: VecDeque<(Tick, T)>,
+    queues: [VecDeque<T>; 3],
     /// How much of the thread's time it has had.
     used: Duration,
 }
 
 impl<T> Share<T> {
     fn wants(&self, step: Step) -> bool {
-        self.count(step) > 0
-    }
-
-    fn count(&self, step: Step) -> usize {
-        self.queues[step as usize].len() + if step == Step::Visit { self.running.len() } else { 0 }
+        !self.queues[step as usize].is_empty()
     }
 }
 
@@ -72,12 +60,7 @@ impl<T> Shares<T> {
     }
 
     pub fn link(&mut self, credential: u64) {
-        let new = || Share {
-            links: 0,
-            queues: Default::default(),
-            running: VecDeque::new(),
-            used: Duration::ZERO,
-        };
+        let new = || Share { links: 0, queues: Default::default(), used: Duration::ZERO };
         self.by_credential.entry(credential).or_insert_with(new).links += 1;
     }
 
@@ -102,18 +85,12 @@ impl<T> Shares<T> {
     pub fn push(&mut self, credential: u64, step: Step, link: T) {
         let share = self.by_credential.get_mut(&credential).expect("it has a link");
         share.used = share.used.max(self.floor.saturating_sub(SAVINGS_MAX));
-        share.queues[step as usize].push_back((baton_net::clock::tick() + *HEAD_START, link));
-    }
-
-    pub fn push_running(&mut self, credential: u64, link: T) {
-        let share = self.by_credential.get_mut(&credential).expect("it has a link");
-        share.used = share.used.max(self.floor.saturating_sub(SAVINGS_MAX));
-        share.running.push_back((baton_net::clock::tick(), link));
+        share.queues[step as usize].push_back(link);
     }
 
     /// How many of the credential's links wait for this.
     pub fn count(&self, credential: u64, step: Step) -> usize {
-        self.by_credential.get(&credential).map_or(0, |share| share.count(step))
+        self.by_credential.get(&credential).map_or(0, |share| share.queues[step as usize].len())
     }
 
     /// The credential that has had least, of those that wait for this and that `may`. Links are not
@@ -128,12 +105,7 @@ impl<T> Shares<T> {
     }
 
     pub fn pop(&mut self, credential: u64, step: Step) -> Option<T> {
-        let Share { queues, running, .. } = self.by_credential.get_mut(&credential)?;
-        let queue = &mut queues[step as usize];
-        let goes_first = |(at, _): &mut (Tick, T)| {
-            step == Step::Visit && queue.front().is_none_or(|(other, _)| *at <= *other)
-        };
-        running.pop_front_if(goes_first).or_else(|| queue.pop_front()).map(|(_, link)| link)
+        self.by_credential.get_mut(&credential)?.queues[step as usize].pop_front()
     }
 
     pub fn charge(&mut self, credential: u64, time: Duration) {
