@@ -2,10 +2,9 @@
 import glob, os, time
 from harness import case, put
 from helpers.commands import must
-from helpers.keepers import WITH_KEEPERS
 from helpers.stores import settle_on_pages, within
 
-ONE = (*WITH_KEEPERS, "--servers", "1", "--mounts", "1", "--read-lease", "1s")
+ONE = ("--servers", "1", "--mounts", "1", "--read-lease", "1s")
 
 
 def adopted_without(c, pattern):

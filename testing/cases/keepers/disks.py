@@ -2,7 +2,7 @@
 import os, signal, time
 from harness import case, get, put
 from helpers.commands import command, must
-from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, heal, kill, lose_disk, problems, ring, rot, status
+from helpers.keepers import KEEPERS, SERVERS, Load, arguments_of, heal, kill, lose_disk, problems, ring, rot, status
 from helpers.lab import PATIENCE, start, wait_for
 
 
@@ -21,12 +21,12 @@ def bad_disk_while_another_keeper_is_away(c, load, spoil):
     return load.symptom("with the frozen keeper back") or heal(c) or load.end()
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def empty_disk(c):
     return bad_disk_while_another_keeper_is_away(c, Load(c), lambda: lose_disk(c, "keeper-0"))
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def old_disk(c):
     load = Load(c)
     old = get(ring(c, "keeper-0"))
@@ -34,7 +34,7 @@ def old_disk(c):
     return bad_disk_while_another_keeper_is_away(c, load, lambda: put(ring(c, "keeper-0"), old))
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def rotten_disk(c):
     if wrong := bad_disk_while_another_keeper_is_away(c, Load(c), lambda: rot(c, "keeper-0")):
         return wrong
@@ -42,7 +42,7 @@ def rotten_disk(c):
         return "nobody is told of the damage"
 
 
-@case(*WITH_KEEPERS, bug="R1", small="80M")
+@case(bug="R1", small="80M")
 def full_disk(c):
     """A keeper that has its ring needs no more room. One that cannot make it says so, and the others do without it."""
     load, disk = Load(c), os.path.dirname(ring(c, "keeper-0"))
@@ -57,7 +57,7 @@ def full_disk(c):
     return load.symptom("with a keeper whose disk has filled") or load.end()
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def two_lost_disks(c):
     """The third has every record. But it cannot vouch for the store alone, so the operator must."""
     load = Load(c)
@@ -71,7 +71,7 @@ def two_lost_disks(c):
     return load.symptom("after the operator's word") or heal(c) or load.end()
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def three_lost_disks(c):
     """Only `adopt` gives up what they may have had."""
     load, store = Load(c), c.dir + "/store"

@@ -2,7 +2,7 @@
 import time
 from harness import case
 from helpers.commands import must
-from helpers.keepers import KEEPERS, WITH_KEEPERS, Load, arguments_of, kill
+from helpers.keepers import KEEPERS, Load, arguments_of, kill
 from helpers.lab import start
 from helpers.links import dropping
 from keepers.members import start_keeper
@@ -12,7 +12,7 @@ GROUP = 4242
 HOMECOMING = 10
 
 
-@case(*WITH_KEEPERS, bug="H1401")
+@case(bug="H1401")
 def server_comes_back_while_most_keepers_are_away(c):
     load, arguments = Load(c), arguments_of(c, "server-1")
     kill(c, "server-1")
@@ -23,7 +23,7 @@ def server_comes_back_while_most_keepers_are_away(c):
     return load.symptom("once a server has come back")
 
 
-@case(*WITH_KEEPERS, bug="H1402")
+@case(bug="H1402")
 def one_server_cannot_reach_the_keepers(c):
     load, arguments = Load(c), arguments_of(c, "server-1")
     ports = [(its := arguments_of(c, name))[its.index("--listen") + 1].rsplit(":", 1)[1] for name in KEEPERS]
@@ -33,7 +33,7 @@ def one_server_cannot_reach_the_keepers(c):
         return load.symptom("with two servers and all keepers well")
 
 
-@case(*WITH_KEEPERS, "--tls", bug="H1405")
+@case("--tls", bug="H1405")
 def server_restarts_after_all_keepers_are_replaced(c):
     """The new keepers must also come to vouch for the revocations, or the server admits nobody."""
     must(c, "credential", "issue", c.dir, "stolen", "--role", "read-write", "--output", c.dir + "/stolen.pem")

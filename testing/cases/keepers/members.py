@@ -47,7 +47,7 @@ def first_keepers_that_will_not_do(c):
         return f"keepers that were started by hand are not used: {status(c)['logs']}"
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def replacing_keepers(c):
     """First a dead one, then a living one. The last takeover has only the two new ones."""
     load = Load(c)
@@ -90,7 +90,7 @@ def store_from_before_the_keepers(c):
         return f"on a store from before its keepers, `up` says: {words}"
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def backup_that_is_restored_twice_beside_running_keepers(c):
     store = c.dir + "/store"
     put(c.a + "/saved", b"old"), must(c, "down", c.dir), shutil.copytree(store, store + ".backup"), heal(c)
@@ -104,7 +104,7 @@ def backup_that_is_restored_twice_beside_running_keepers(c):
             return f"the restored file system has {os.listdir(c.b)}"
 
 
-@case(*WITH_KEEPERS, "--tls", bug="H1405")
+@case("--tls", bug="H1405")
 def all_keepers_are_replaced_at_once(c):
     """That can be faster than servers follow the list, so the commands must hand the note of the revocations on."""
     must(c, "credential", "issue", c.dir, "stolen", "--role", "admin", "--output", c.dir + "/stolen.pem")

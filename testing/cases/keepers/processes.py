@@ -2,12 +2,12 @@
 import signal
 from harness import case
 from helpers.commands import must
-from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, commits_through, heal, kill, lose_disk, problems, status
+from helpers.keepers import KEEPERS, SERVERS, Load, commits_through, heal, kill, lose_disk, problems, status
 from helpers.lab import PATIENCE, wait_for
 from helpers.stores import replace_the_machines
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def keepers_that_are_killed_and_frozen(c):
     load = Load(c)
     assert commits_through(c)
@@ -25,7 +25,7 @@ def keepers_that_are_killed_and_frozen(c):
     return load.symptom("with all keepers back") or load.end()
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def server_that_dies_with_a_keeper(c):
     return servers_die_with_keepers(c, Load(c))
 
@@ -55,7 +55,7 @@ def any_minority_of_the_servers_machines_is_lost(c):
     return load.end()
 
 
-@case(*WITH_KEEPERS, bug="R1")
+@case(bug="R1")
 def all_servers_and_keepers_are_killed(c):
     load = Load(c)
     return all_die(c, load) or all_die(c, load) or load.end()

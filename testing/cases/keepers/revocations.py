@@ -1,11 +1,11 @@
 """Credentials that are revoked while most keepers are away, and older copies of the store."""
 from harness import case, get, put
 from helpers.commands import must
-from helpers.keepers import WITH_KEEPERS, kill, problems
+from helpers.keepers import kill, problems
 from helpers.lab import PATIENCE, wait_for
 from helpers.stores import said, stop_servers
 
-ONE = (*WITH_KEEPERS, "--servers", "1", "--mounts", "0", "--read-lease", "1s", "--tls")
+ONE = ("--servers", "1", "--mounts", "0", "--read-lease", "1s", "--tls")
 
 
 def issue(c, *names):

@@ -1,12 +1,12 @@
 """A server dies with a change that it has logged and not answered, and its shard then cannot start."""
 import os, signal
 from harness import background, case, error_of, get, put, run
-from helpers.keepers import KEEPERS, WITH_KEEPERS, kill, ring
+from helpers.keepers import KEEPERS, kill, ring
 from helpers.lab import PATIENCE, wait_for
 from helpers.stores import within
 
 
-@case(*WITH_KEEPERS, "--servers", "1", "--mounts", "1", "--read-lease", "1s", bug="U16")
+@case("--servers", "1", "--mounts", "1", "--read-lease", "1s", bug="U16")
 def change_that_was_logged_as_its_server_died(c):
     os.mkdir(c.a + "/early"), os.mkdir(c.a + "/late"), os.listdir(c.a + "/early")
     # Neither all members nor the store can commit it. On a busy machine no member may get it, which must be judged right too.

@@ -5,7 +5,7 @@ from helpers.lab import wait_for
 from helpers.stores import address, said, start, stop, up
 
 
-@case("--keepers", "3", "--servers", "1", "--mounts", "0", "--read-lease", "1s", bug="H1403")
+@case("--servers", "1", "--mounts", "0", "--read-lease", "1s", bug="H1403")
 def new_shard_starts_while_one_keeper_is_away(c):
     def have_caught_up():
         statuses = [it["status"] for it in json.loads(said(c, "keepers", "list", c.dir + "/store", "--json")[1])["keepers"]]

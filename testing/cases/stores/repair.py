@@ -4,7 +4,7 @@ from harness import case, get, put
 from helpers.lab import wait_for
 from helpers.stores import address, copy, frame, mount, put_back, said, servers, start, stop, stop_servers, up, within
 
-KEEPERS = ("--keepers", "3", "--servers", "1", "--mounts", "1", "--read-lease", "1s")
+ONE = ("--servers", "1", "--mounts", "1", "--read-lease", "1s")
 
 
 @contextlib.contextmanager
@@ -14,7 +14,7 @@ def paused_server(c):
     c.signal("server-0", signal.SIGCONT)
 
 
-@case(*KEEPERS, bug="L710")
+@case(*ONE, bug="L710")
 def store_goes_back_under_a_server_with_keepers(c):
     """What is answered before the next drain shows the loss is on the keepers, and so is what the store has lost."""
     store = c.dir + "/store"
@@ -55,7 +55,7 @@ def repair_after(c, change, why):
     assert why in words, words
 
 
-@case(*KEEPERS, bug="L1406")
+@case(*ONE, bug="L1406")
 def repair_of_a_store_from_before_a_shard(c):
     def add_a_shard():
         start(c, "server-1", "server", c.dir + "/store", "--name", "server-1", "--listen", address())
@@ -64,7 +64,7 @@ def repair_of_a_store_from_before_a_shard(c):
     return repair_after(c, add_a_shard, "older than this whole log")
 
 
-@case("--keepers", "3", "--servers", "2", "--mounts", "1", "--read-lease", "1s", bug="L1407")
+@case("--servers", "2", "--mounts", "1", "--read-lease", "1s", bug="L1407")
 def repair_of_a_store_from_before_a_move(c):
     """The move leaves what has been written back to the pages, which the older store lacks."""
     def move():

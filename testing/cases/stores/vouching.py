@@ -3,7 +3,7 @@ import glob, os, shutil, signal, time
 from harness import BATON, WITHOUT_KEEPERS, background, case, get, put, run
 from helpers.stores import back_up, copy, frame, mount, put_back, replace_the_machines, said, serve, servers, stop, stop_servers, up, within
 
-KEEPERS = ("--keepers", "3", "--servers", "1", "--mounts", "1", "--read-lease", "1s")
+ONE = ("--servers", "1", "--mounts", "1", "--read-lease", "1s")
 SERVES, WENT_BACK, FOREIGN = " serving shard=0", "the store has gone back", "belong to another file system"
 
 
@@ -30,7 +30,7 @@ def adopt_in_place(c):
     assert up(c)
 
 
-@case(*KEEPERS, bug="L5")
+@case(*ONE, bug="L5")
 def older_store_on_new_machines(c):
     synced_since_a_backup(c, "store"), put_back(c.dir + "/store")
     if outcome_of_a_start(c, SERVES, WENT_BACK) == SERVES:
@@ -41,7 +41,7 @@ def older_store_on_new_machines(c):
     assert c.baton("fsck") == 0
 
 
-@case(*KEEPERS, bug="L19")
+@case(*ONE, bug="L19")
 def older_index_in_a_store_that_is_otherwise_the_newest(c):
     synced_since_a_backup(c, "store")
     newest = get(index := c.dir + "/store/index/0+")
@@ -52,7 +52,7 @@ def older_index_in_a_store_that_is_otherwise_the_newest(c):
     assert up(c) and get(c.a + "/newer") == frame("n")
 
 
-@case(*KEEPERS, bug="L711")
+@case(*ONE, bug="L711")
 def older_store_with_one_older_keeper_and_one_empty_one(c):
     """Only the third keeper knows better."""
     synced_since_a_backup(c, "store", "keepers/keeper-0"), put_back(c.dir + "/store")
@@ -61,7 +61,7 @@ def older_store_with_one_older_keeper_and_one_empty_one(c):
         return "two keepers that have forgotten have outvoted the one that has not"
 
 
-@case(*KEEPERS, bug="L675")
+@case(*ONE, bug="L675")
 def older_copy_in_its_originals_place(c):
     """It is another directory with the same name."""
     synced_since_a_backup(c, "store")
@@ -70,7 +70,7 @@ def older_copy_in_its_originals_place(c):
         return "an older copy at the usual URL is taken for a file system of its own"
 
 
-@case(*KEEPERS, bug="L676")
+@case(*ONE, bug="L676")
 def store_from_before_an_adoption(c):
     synced_since_a_backup(c, "store"), adopt_in_place(c), put(c.a + "/adopted", frame("a"))
     assert c.baton("down", c.dir) == 0
@@ -79,7 +79,7 @@ def store_from_before_an_adoption(c):
         return "a store from before an adoption is served"
 
 
-@case(*KEEPERS, "--tls", bug="S10")
+@case(*ONE, "--tls", bug="S10")
 def revocation_that_no_server_has_seen(c):
     """No log has moved since the copy, so only the count of revocations tells."""
     store, file = c.dir + "/store", c.dir + "/stolen.pem"
@@ -96,7 +96,7 @@ def revocation_that_no_server_has_seen(c):
     assert up(c) and within(30, put, c.a + "/frame", b"synced") is None
 
 
-@case(*KEEPERS, bug="L5")
+@case(*ONE, bug="L5")
 def store_that_lacks_a_run(c):
     for number in range(3):
         put(f"{c.a}/frame-{number}", frame("f", 15_000)), time.sleep(0.2)
@@ -117,7 +117,7 @@ def store_that_lacks_a_run(c):
     assert up(c) and get(c.a + "/frame-2") == frame("f", 15_000)
 
 
-@case(*KEEPERS, bug="L57")
+@case(*ONE, bug="L57")
 def backup_on_top_of_a_quiet_log(c):
     """The backup has no object that would replace the later head of the file's new directory."""
     store = c.dir + "/store"
