@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_keeper::log::Wait;
 use baton_net::clock;
 use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE};
 use baton_protocol::{Contact, ShardId, Tick};
@@ -11,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::Hosted;
 use super::socket_threads::SocketThreads;
 use super::stand_ins::StandIns;
+use super::{Hosted, Reading};
 use crate::history::History;
 use crate::news::News;
 use crate::node::Node;
@@ -91,7 +92,13 @@ impl Hosting {
     async fn watch_stalls(self: Arc<Self>) {
         let node = &self.node;
         loop {
-            let statuses = Vec::from_iter(self.all().iter().map(|hosted| hosted.reading().status));
+            // A wait for keepers is a problem of its own.
+            let awaits_keepers = |it: &Reading| {
+                it.replication.iter().flat_map(|log| &log.waits).any(|wait| *wait != Wait::Store)
+            };
+            let readings = self.all().into_iter().map(|hosted| hosted.reading());
+            let statuses =
+                Vec::from_iter(readings.filter(|it| !awaits_keepers(it)).map(|it| it.status));
             let longest = |awaits_anchor: bool| {
                 let waiting = statuses.iter().filter(|it| it.awaits_anchor == awaits_anchor);
                 waiting.map(|it| it.stalled_for).max().filter(|stall| *stall > STALL)
