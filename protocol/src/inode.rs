@@ -181,11 +181,6 @@ fn digest_of_acl(inode: &Inode) -> u64 {
 }
 
 impl AttrChange {
-    /// The other changes can fail, or touch the data.
-    pub fn may_ride_in_a_flush(&self) -> bool {
-        self.size.is_none() && self.xattr.is_none()
-    }
-
     pub fn gives_capabilities(&self) -> bool {
         matches!(&self.xattr, Some((name, Some(_), _)) if name == FILE_CAPABILITIES)
     }

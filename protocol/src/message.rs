@@ -36,8 +36,7 @@
 //! 8. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
 //! 9. Send a [`Deadline`] ahead of every [guarded](Op::is_guarded) change, unless the link has
 //!    carried one that will still do. On `Error::Overdue`, keep the change and send it again.
-//! 10. Keep the last [`Reply::early`] mark of each shard until [`ToClient::Settled`] covers it. Send it
-//!     in [`ToShard::Settle`] ahead of any request on a new link, and before a sync succeeds.
+//! 10. On [`ToClient::NeverRan`], count no request as having been sent by that link.
 //! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 //! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
@@ -195,10 +194,9 @@ pub enum ToShard {
     },
     /// Replaces the link's last deadline, also for the changes that are already waiting.
     Deadline(Deadline),
-    /// Asks the shard to store the edits up to this mark now. Answered by [`ToClient::Settled`].
+    /// Ignored. It keeps its place on the wire.
     Settle(LogMark),
-    /// First on a link, from a session that wants no early replies. While the store refuses the
-    /// log it may still get one, which shows nothing unstored but the times of a directory.
+    /// Likewise.
     WaitForStore,
     /// The answer to `Reminder`: the writes are on their way. A client that says so is not evicted.
     Flushing {
@@ -381,13 +379,12 @@ pub enum ToClient {
     AckRequest {
         bytes: u64,
     },
-    /// The store has the edits of that term up to `kept`. If this `is_final`, the term is over and
-    /// any later edit of it is lost.
+    /// Never sent. It keeps its place on the wire.
     Settled {
         kept: LogMark,
         is_final: bool,
     },
-    /// The store refuses the edits that a [`ToShard::Settle`] waits for. `Settled` may still follow.
+    /// Likewise.
     CannotSettle {
         is_full: bool,
     },
@@ -420,8 +417,7 @@ pub struct Reply {
     pub facts: Vec<Fact>,
     /// Every reply renews the read lease.
     pub lease: Duration,
-    /// The reply depends on the edits up to this mark, which so far only the shard and its
-    /// [witnesses](crate::witness) hold.
+    /// Always `None`.
     pub early: Option<LogMark>,
     pub reach: Reach,
 }

@@ -28,16 +28,6 @@ pub trait Host: Send + Sync + 'static {
 
     fn leases(&self) -> Leases;
 
-    /// Whether some shards are of release 0.2.0, and answer ahead of the store unless they are told not to.
-    fn has_witnesses(&self) -> bool {
-        false
-    }
-
-    /// The same, but also true unless a lease rules out that they have been switched on unheard of.
-    fn may_have_witnesses(&self) -> bool {
-        self.has_witnesses()
-    }
-
     /// What the credential allows.
     fn rights(&self) -> Rights {
         Rights::ALL

@@ -114,14 +114,6 @@ impl Host for RealHost {
         self.runtime.spawn(task);
     }
 
-    fn has_witnesses(&self) -> bool {
-        self.dialer.cluster().has_witnesses
-    }
-
-    fn may_have_witnesses(&self) -> bool {
-        self.has_witnesses() || self.dialer.no_witnesses_for().is_zero()
-    }
-
     fn rights(&self) -> baton_protocol::message::Rights {
         self.dialer.rights()
     }

@@ -8,8 +8,8 @@ use baton_protocol::bulk::WholeFile;
 use baton_protocol::message::{Fact, Request, Rights, ToShard};
 use baton_protocol::permission::Identities;
 use baton_protocol::{
-    AsyncCreate, AttrChange, Delegation, Entry, Extent, Flush, Id, Inode, Kind, Name, NameHash,
-    NewInode, Op, Outcome, Release, Rename, Seq, SessionId, ShardId, Timestamp, Token, Watermark,
+    AttrChange, Entry, Extent, Flush, Id, Inode, Kind, Name, NameHash, NewInode, Op, Outcome,
+    Release, Rename, Seq, SessionId, ShardId, Timestamp, Token, Watermark,
 };
 use fastrand::Rng;
 
@@ -28,7 +28,7 @@ struct Theft {
     rng: Rng,
     /// As they last were. Some are out of date.
     places: Vec<Place>,
-    holds: Vec<(usize, Id, Token, Option<Delegation>)>,
+    holds: Vec<(usize, Id, Token)>,
     /// The highest number that a thief has used.
     seq: u64,
 }
@@ -143,12 +143,12 @@ impl Theft {
         };
         let target = if let ToShard::Request(it) = &message { it.op.target() } else { Id::ROOT };
         for reply in self.rig.tell_as(THIEVES[thief], &message) {
-            let (id, token, grant) = match reply.outcome {
-                Ok(Outcome::Created { entry, grant }) => (entry.id, Token(reply.seq.0), grant),
-                Ok(Outcome::Held { token, grant }) => (target, token, grant),
+            let (id, token) = match reply.outcome {
+                Ok(Outcome::Created { entry, .. }) => (entry.id, Token(reply.seq.0)),
+                Ok(Outcome::Held { token, .. }) => (target, token),
                 _ => continue,
             };
-            self.holds.push((thief, id, token, grant.and_then(|it| it.delegation)));
+            self.holds.push((thief, id, token));
         }
     }
 
@@ -161,29 +161,29 @@ impl Theft {
         let new = NewInode { kind, mode: 0o777, uid: 1000, gid: 1000, ..NewInode::default() };
         let own = self.holds.iter().rev().filter(|it| it.0 == thief).take(3);
         let own = self.rng.choice(Vec::from_iter(own.copied()));
-        let (_, id, token, delegation) = own.unwrap_or((thief, entry.id, Token(self.seq), None));
+        let (_, id, token) = own.unwrap_or((thief, entry.id, Token(self.seq)));
         let (write, at) = (self.rng.bool(), Timestamp(1));
-        match (self.rng.u8(..22), delegation) {
-            (0..2, _) => Op::Create { dir: self.directory(), name: fresh, new, write },
-            (2..4, _) => Op::Link { dir: self.directory(), name: fresh, entry, grounds: None },
-            (4..6, _) => Op::Unlink { dir, name: old, entry, grounds: None },
-            (6, _) => Op::GetAttr { id: entry.id, whole: write },
-            (7, _) => Op::Acquire {
+        match self.rng.u8(..22) {
+            0..2 => Op::Create { dir: self.directory(), name: fresh, new, write },
+            2..4 => Op::Link { dir: self.directory(), name: fresh, entry, grounds: None },
+            4..6 => Op::Unlink { dir, name: old, entry, grounds: None },
+            6 => Op::GetAttr { id: entry.id, whole: write },
+            7 => Op::Acquire {
                 id: entry.id,
                 token: None,
                 write_to: write.then_some(1),
                 to_keep: false,
             },
-            (8, _) => {
+            8 => {
                 let (size, mode) = (write.then_some(7), (!write).then_some(0o777));
                 Op::SetAttr {
                     id: entry.id,
                     change: AttrChange { size, mode, ..Default::default() },
                 }
             }
-            (9, _) if write => Op::Reconcile { id, token, is_closed: true },
-            (9, _) => Op::Release { id, token, release: Release::Hold },
-            (10, _) => {
+            9 if write => Op::Reconcile { id, token, is_closed: true },
+            9 => Op::Release { id, token, release: Release::Hold },
+            10 => {
                 let extents = vec![Extent::inline(0, "spoilt".into())];
                 let (append, size_at_least, attrs, then) = (write, 0, None, None);
                 Op::Flush(Flush {
@@ -201,26 +201,11 @@ impl Theft {
                     then,
                 })
             }
-            (11..13, Some(delegation)) => {
-                let (new, ino) =
-                    (NewInode { kind: Kind::File, ..new }, delegation.ino(self.rng.u64(..2)));
-                Op::Register(Box::new(AsyncCreate {
-                    subdirectory: None,
-                    is_shown: false,
-                    dir: id,
-                    token,
-                    name: fresh,
-                    new,
-                    ino,
-                    at,
-                    write,
-                }))
-            }
-            (20, _) => {
+            20 => {
                 let file = WholeFile { name: fresh, new, atime: at, mtime: at, data: "".into() };
                 Op::CreateMany { dir: self.directory(), files: vec![file; 1 + usize::from(write)] }
             }
-            (21, _) => Op::UnlinkMany { dir, names: vec![(old, entry); 1 + usize::from(write)] },
+            21 => Op::UnlinkMany { dir, names: vec![(old, entry); 1 + usize::from(write)] },
             _ => Op::Rename(Box::new(self.rename((dir, old, entry), fresh))),
         }
     }

@@ -32,8 +32,6 @@ impl Core {
         }
         let Session { turn, links, cache, requests, config, .. } = &mut self.session;
         if matches!(heard, Heard::Greeting) {
-            // A server of wire 17 may have witnesses, and would otherwise answer ahead of the store.
-            turn.send(link, ToShard::WaitForStore);
             config.origin.into_iter().for_each(|it| turn.send(link, ToShard::Origin(it)));
             requests.relinked(turn, links, link.shard);
         }

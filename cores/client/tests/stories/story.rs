@@ -116,7 +116,7 @@ impl Story {
                     self.links.insert(link.shard, link);
                     self.hear(link.shard, ToClient::Greeting(Default::default()));
                 }
-                Effect::Send(_, ToShard::Deadline(_) | ToShard::WaitForStore) => {}
+                Effect::Send(_, ToShard::Deadline(_)) => {}
                 Effect::Send(link, message) => self.sent.push_back((link.shard, message)),
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),

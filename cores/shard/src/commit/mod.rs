@@ -17,7 +17,7 @@ use crate::format::Key;
 use crate::ids::ClientId;
 use crate::namespace::Change;
 use crate::sessions::{RecordShares, Sessions};
-use crate::state::{Edit, Role, Step};
+use crate::state::{Edit, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
 use crate::writers::{Callbacks, Evictions, Liveness, LockQueues, Warnings};
@@ -54,7 +54,7 @@ impl Clients {
         }
     }
 
-    /// Makes a change on behalf of `session`, unless a transaction, a delegation or a capability is
+    /// Makes a change on behalf of `session`, unless a transaction or a capability is
     /// still in its way. `spare` names a client that may keep a capability, because it has seen to
     /// its own cache.
     pub fn commit(
@@ -72,7 +72,6 @@ impl Clients {
                 return Err(Wait::File(id));
             }
         }
-        self.recall_directories(cx, &change.ends, session)?;
         self.revoke_and_log(cx, change, session, spare)
     }
 
@@ -162,21 +161,6 @@ impl Clients {
         Ok(self.callbacks.recall_buffer(cx, &mut self.sessions, id, request.session)?)
     }
 
-    /// `Ok` once no session but this one may have buffered a change to a directory that `ends` touch.
-    pub fn recall_directories(
-        &mut self,
-        cx: &mut Context,
-        ends: &[Cap],
-        session: SessionId,
-    ) -> Result<(), Wait> {
-        ends.iter().try_for_each(|cap| match *cap {
-            Cap::Name(dir, _) | Cap::Inode(dir) if dir.is_directory() => {
-                self.callbacks.recall_buffer(cx, &mut self.sessions, dir, session)
-            }
-            _ => Ok(()),
-        })
-    }
-
     /// `Ok` once the read would see every buffered write to `id` that it must.
     pub fn see_buffered_writes(
         &mut self,
@@ -191,28 +175,6 @@ impl Clients {
             id,
             read,
         )?)
-    }
-
-    /// The same for what is buffered under delegations: of the directory, and of the files born in it.
-    /// Changes that their client keeps, because the store refuses them, are not waited for.
-    pub fn see_delegated_changes(
-        &mut self,
-        cx: &mut Context,
-        dir: Id,
-        read: &Admitted,
-    ) -> Result<(), Wait> {
-        let buffers = cx.state.own.holds.starting_at(Role::Buffers, dir);
-        let below = buffers.take_while(|((id, _), _)| id.is_under(&dir));
-        let delegated = below
-            .inspect(|_| cx.budget.charge_turn(1))
-            .filter(|((id, _), hold)| id.home() == dir && hold.delegation().is_some());
-        let mut outcome = Ok(());
-        for id in Vec::from_iter(delegated.map(|((id, _), _)| id)) {
-            if let Err(Halt::Wait(wait)) = self.see_buffered_writes(cx, id, read) {
-                outcome = Err(wait);
-            }
-        }
-        outcome
     }
 
     /// The client has unmounted, and caches nothing any more.

@@ -16,8 +16,8 @@ mod window;
 use baton_protocol::message::Cap;
 use baton_protocol::volume::Usage;
 use baton_protocol::{
-    AttrChange, Delegation, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode,
-    XATTR_BYTES_MAX, XattrMode,
+    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
+    XattrMode,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -109,19 +109,6 @@ impl Draft<'_> {
         Ok(!self.own.dirty.is_all_dirty(dir) && self.cache.head(dir)?.0.may_have_gone_back)
     }
 
-    /// Sets serials of a new directory aside for the subdirectories that a client makes by itself, and returns
-    /// the first. Those that it does not use are never given out, since it may have used them and been cut off.
-    pub fn reserve_subdirectories(&mut self, dir: Id) -> u64 {
-        let (blind_fences, generation) = (self.blind_fences, self.generation);
-        let subdirectories = Delegation::SUBDIRECTORIES;
-        self.put(
-            dir,
-            Key::DirAllocator,
-            Some(&DirAllocator { subdirectories, blind_fences, generation }),
-        );
-        1
-    }
-
     /// Each blind fence may have lost subdirectories whose ids clients still know, so the allocator
     /// skips ahead for every one that it has not allowed for yet. So it does for every generation.
     fn dir_allocator(&self, dir: Id) -> Result<DirAllocator, Halt> {
@@ -159,12 +146,6 @@ impl Draft<'_> {
         inode.ctime = inode.ctime.raised_to(self.wall);
         self.set_inode(id, &inode);
         Ok(written)
-    }
-
-    /// Whether another session may have buffered a removal in the home of `id`.
-    pub fn may_be_removed_by_another(&self, id: Id, session: baton_protocol::SessionId) -> bool {
-        let holder = self.own.buffering(id.home());
-        holder.is_some_and(|(of, hold)| of != session && hold.grant.is_some_and(|it| it.removes()))
     }
 
     /// Whether the inode has gone. Some of a file's extents may be left.

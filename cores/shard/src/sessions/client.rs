@@ -6,7 +6,6 @@ use std::time::Duration;
 use baton_protocol::flow::HEAVY_BYTES;
 use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reach, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::witness::LogMark;
 use baton_protocol::{Error, Id, Op, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
 
 use super::replies::Safety;
@@ -62,8 +61,6 @@ pub struct ClientSession {
     pub(super) unanswered: Option<ServiceTime>,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Safety, Lsn), Reply)>,
-    /// See [`Sessions::inquire`](super::Sessions::inquire).
-    pub(super) inquiry: Option<LogMark>,
     /// The directory that it has last listed, and how many names it has looked up there since.
     listed: (Id, u32),
     requests: u64,
@@ -92,7 +89,6 @@ impl ClientSession {
             lagged: None,
             unanswered: None,
             parked: Vec::new(),
-            inquiry: None,
             listed: (Id::ROOT, 0),
             requests: 0,
             slow_revocations: 0,

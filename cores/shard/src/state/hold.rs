@@ -4,9 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{
-    Delegation, Error, FILE_SIZE_MAX, Grant, Lock, LockMode, Mark, Release, Token,
-};
+use baton_protocol::{Error, FILE_SIZE_MAX, Grant, Lock, LockMode, Mark, Release, Token};
 use serde::{Deserialize, Serialize};
 
 use super::ServiceTime;
@@ -25,8 +23,7 @@ pub struct Hold {
     pub locks: Vec<Lock>,
     /// Blocks with lower numbers can no longer be committed.
     pub next_block: u64,
-    /// A bit for each inode number of its delegation that has been used, and then for each serial of a
-    /// subdirectory.
+    /// Only a stored hold of release 0.2.0 has any, and nothing reads them.
     pub used_inos: Vec<u8>,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
@@ -109,7 +106,7 @@ impl Hold {
     pub fn allow(&mut self, write_to: u64, buffer: bool) {
         let size = write_to.saturating_mul(2).clamp(GRANT_MIN, FILE_SIZE_MAX);
         let size = size.max(self.grant.map_or(0, |old| old.size));
-        self.grant = Some(Grant { size, buffer, delegation: self.delegation().filter(|_| buffer) });
+        self.grant = Some(Grant { size, buffer, delegation: None });
     }
 
     pub fn released(mut self, release: Release) -> Option<Hold> {
@@ -152,35 +149,6 @@ impl Hold {
         } else {
             Ok(self.locks.len() > before)
         }
-    }
-
-    pub fn delegation(&self) -> Option<Delegation> {
-        self.grant?.delegation
-    }
-
-    /// Whether the inode number with this place in the delegation has been used.
-    pub fn has_used(&self, index: u16) -> bool {
-        self.used_inos.get(usize::from(index / 8)).is_some_and(|it| it >> (index % 8) & 1 == 1)
-    }
-
-    /// Returns false unless the serial is set aside for it, and is unused.
-    pub fn take_serial(&mut self, serial: u64) -> bool {
-        let place = self.grant.and_then(|it| it.subdirectories().position(|it| it == serial));
-        let index = place.map(|place| Delegation::INOS as u16 + place as u16);
-        index.filter(|it| !self.has_used(*it)).map(|it| self.mark_used(it)).is_some()
-    }
-
-    /// Uses the inode number with the place `index`. Returns a hold, as yet without a grant, that may use
-    /// only the `count` which follow it. `None` unless all of them are unused.
-    pub fn pass_inos_on(&mut self, index: u16, count: u16, token: Token) -> Option<Hold> {
-        let last = index.checked_add(count).filter(|it| u64::from(*it) < Delegation::INOS)?;
-        if (index..=last).any(|it| self.has_used(it)) {
-            return None;
-        }
-        (index..=last).for_each(|it| self.mark_used(it));
-        let mut used_inos = vec![u8::MAX; Delegation::INOS as usize / 8];
-        (index + 1..=last).for_each(|it| used_inos[usize::from(it / 8)] ^= 1 << (it % 8));
-        Some(Hold { used_inos, ..Hold::new(token) })
     }
 
     pub(super) fn mark_used(&mut self, index: u16) {

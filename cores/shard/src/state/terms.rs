@@ -57,13 +57,6 @@ impl Terms {
         }
     }
 
-    /// The last edit of an earlier term that is known to be in the log, among those that were
-    /// answered. Unless a blind fence ended the term, all of them are.
-    pub fn kept_of(&self, term: u64) -> u64 {
-        let unlisted = if term <= self.forgotten_through { 0 } else { u64::MAX };
-        self.cuts.iter().find(|(cut, _)| *cut == term).map_or(unlisted, |(_, lsn)| *lsn)
-    }
-
     pub fn blind_fences_remembered(&self) -> usize {
         self.cuts.len()
     }

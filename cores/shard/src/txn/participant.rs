@@ -273,8 +273,6 @@ fn prepare(
     }
     cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
     let ends = draft.change.ends;
-    // A recall can take a write lease, and the earlier parts' intents would stay all that time.
-    clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
     clients.watch_a_move(cx, id, steps, (command.credential, call.session));
     let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];

@@ -1,9 +1,8 @@
-//! The clients that write: their holds and delegations, the callbacks that make them flush, whether
+//! The clients that write: their holds, the callbacks that make them flush, whether
 //! each is still alive, and ending their holds on an operator's word.
 
 mod callbacks;
 mod debts;
-mod delegations;
 mod eviction;
 mod holds;
 mod liveness;

@@ -39,7 +39,7 @@ impl Drop for Cork {
 
 pub(crate) fn send(link: &Arc<Sender<ToShard>>, message: &ToShard) {
     match message {
-        ToShard::Request(_) | ToShard::Renew { .. } | ToShard::Settle(_) => link.queue(message),
+        ToShard::Request(_) | ToShard::Renew { .. } => link.queue(message),
         _ => link.queue_unanswered(message),
     }
     QUEUED.with_borrow_mut(|queued| match queued {

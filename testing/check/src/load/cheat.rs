@@ -74,10 +74,6 @@ impl Host for Replaying {
         self.real.leases()
     }
 
-    fn has_witnesses(&self) -> bool {
-        self.real.has_witnesses()
-    }
-
     fn new_session(&self) -> SessionId {
         self.real.new_session()
     }

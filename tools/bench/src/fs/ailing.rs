@@ -112,10 +112,6 @@ impl Host for AilingHost {
         self.real.leases()
     }
 
-    fn has_witnesses(&self) -> bool {
-        self.real.has_witnesses()
-    }
-
     fn new_session(&self) -> SessionId {
         self.real.new_session()
     }
