@@ -30,3 +30,15 @@ A note on a server's own disk is ruled out by D54, and would be missing on a new
 
 ## A note on the server's disk
 The proof above assumed a server that remembers nothing. Now it [remembers](U3-store-that-went-back.md), and one that has lost its disk waits for another, or for the operator. The proof holds only for servers whose disks have all gone back with the store.
+
+## With keepers
+Keepers note the number of revocations. While most were away, `baton credential revoke` stored the revocation, warned and succeeded, so an older copy could undo an answer.
+Reading that code showed a worse way (L1620). If the store had already gone back, that revocation made up the count, and an earlier one that the keepers *had* noted was lost for good.
+
+| Option | Verdict |
+|---|---|
+| Refuse to revoke while the keepers are away | Exact, but a stolen credential would stay in force |
+| Have keepers note the serials, or a digest of them | A digest cannot show that one set contains another, and a list is unbounded |
+| **Store it as unconfirmed, and count it by a second swap on a state that has been vouched for** | Chosen. It is in force at once, and the command succeeds only once the keepers have the new count. Servers make that swap when the keepers return |
+
+The cases are in `keepers/revocations`.

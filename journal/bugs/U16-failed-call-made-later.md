@@ -37,8 +37,19 @@ A shard also accepted changes for the second in which it takes a refusal for a p
 From the first refused try on, a new change waits unaccepted, and so can still fail.
 
 The wait also brought K46 back, in two runs of four. A shard with a damaged log is tried again every ten seconds, and each try ends its links. So a `mkdir` had soon gone by two links, and waited for an operator, though no shard had ever accepted it.
-That wait has no bound, so a stand-in now says that it has no log, and the call gives `EIO` as it did in 0.2.1. If the dying server had stored that very change, it shows after the repair. That rest of U16 stays open.
-Having a shard that fails to start tell each link that it has made nothing would be exact for most calls, but not for one that is on its way. We did not build it.
+That wait has no bound, so a stand-in now says that it has no log, and the call gives `EIO` as it did in 0.2.1. If the dying server had stored that very change, it showed after the repair. [That is mended too](#a-change-that-a-damaged-log-may-hold).
 
 A lock still fails at once, and is taken back if it turns out to have been granted. A client that the servers turn away, as for an expired credential, can never learn the outcome, and still gets an error.
 The case is `change_that_fails_as_the_log_is_refused_is_made_later`. The judge of the bound counts a refusal as an outage for such changes, and for no other calls.
+
+## A change that a damaged log may hold
+The rule is that an error means that the change is not made. So a change may fail only if no shard that ran has had a copy of it, and the client must know which of its links led to one.
+
+| Option | Verdict |
+|---|---|
+| A stand-in's word fails every change | What we had. It is wrong for one that the dying server had logged |
+| A shard greets nobody until it runs or refuses | Exact, but it changes every takeover, and a stand-in's links would need a mark as well |
+| **A shard that ends without having run says so on each link (`NeverRan`)** | Chosen. We had thought that it misses a request on its way. But it speaks of the link, and a client sends nothing before the greeting |
+
+It replaces the stand-in's own fate. A change that was on its way when the server died now waits for the repair, and its caller can be killed. So does one whose link to a failing start broke or timed out before that last word. That costs time, and no answer.
+The case is `change_that_was_logged_as_its_server_died`. K46's three cases now first wait until the mount has noticed the death, since a `mkdir` that it sends before that rightly waits.

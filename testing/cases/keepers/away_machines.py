@@ -1,5 +1,7 @@
 """A machine has been off since before the file system had keepers, and meets a copy of the store from that time."""
+import glob
 from harness import case, put
+from helpers.lab import PATIENCE, wait_for
 from helpers.stores import mount, put_back, stop
 from keepers.older_stores import add_keepers
 from stores.gone_back import NO_CLUSTER, SERVES, backed_up, first_of, machine
@@ -12,6 +14,7 @@ def replace_the_machine_and_go_back(c):
     at = machine(c, "first", "--trust-store", disk="new")
     assert first_of(c, "first", SERVES)
     add_keepers(c, store), put(mount(c, "node", at) + "/frame", b"synced")
+    assert wait_for(lambda: glob.glob(c.dir + "/disk-new/*.keepers"), PATIENCE), "the server has not noted the keepers"
     stop(c, "mount-node"), stop(c, "first"), put_back(store)
 
 
