@@ -149,6 +149,13 @@ impl Replicated {
         if let Phase::Owner(owner) = &self.phase { owner.drain_time() } else { Duration::ZERO }
     }
 
+    /// How many runs a replay from this position would read.
+    pub fn runs_from(&self, position: u64) -> u64 {
+        let Phase::Owner(owner) = &self.phase else { return 0 };
+        let runs = &owner.index.runs;
+        (runs.len() - runs.partition_point(|run| run.positions.end <= position)) as u64
+    }
+
     pub fn status(&self) -> Status {
         let notes = &self.cx.notes;
         let status =

@@ -10,6 +10,7 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, ShardId, Tick};
 
 use super::objects::Trimming;
+use super::replicated::ReplicatedLog;
 use crate::format::{Checkpoint, Claim};
 use crate::interface::{Config, Event};
 use crate::io::{Answer, Io, LogIo, Purpose};
@@ -18,6 +19,8 @@ use crate::state::State;
 
 /// A shard that has fallen quiet gives this much back to the store without waiting for more.
 const WORTH_TRIMMING: usize = 64 << 10;
+/// A run counts as so many records, which is how many heartbeats an idle shard puts into one.
+const RECORDS_PER_RUN: u64 = 16;
 const PART_BYTES: usize = 1 << 20;
 /// So many parts are written or read at once. On a slow link more would only all be late together.
 pub const PARTS_IN_FLIGHT: u16 = 8;
@@ -85,6 +88,8 @@ pub struct Checkpoints {
     trimming: Trimming,
     /// Where the log's objects end, once it goes on with keepers.
     pub objects_end: Option<u64>,
+    /// How many of the replicated log's runs the claim needs.
+    runs: Option<u64>,
     /// The position below which the replicated log has last been told that the claim needs no record.
     told_covered: u64,
     /// When the checkpoint that is under way was begun.
@@ -128,9 +133,20 @@ impl Checkpoints {
         writing.max(self.trimming.stalled_for(now))
     }
 
-    /// How many of the records before `position` may still be in the store.
+    /// What the records before `position` that may still be in the store count as.
     pub fn untrimmed_records(&self, position: u64) -> u64 {
-        position.saturating_sub(self.claim.replay_from()) + self.trimming.objects_left()
+        self.length(position) + self.trimming.objects_left()
+    }
+
+    /// The number of records that a replay would read. Those of a busy shard with keepers count for less, since
+    /// hundreds of them share an object.
+    fn length(&self, end: u64) -> u64 {
+        let records = end.saturating_sub(self.claim.replay_from());
+        self.runs.map_or(records, |runs| records.min(runs * RECORDS_PER_RUN))
+    }
+
+    pub fn count_runs(&mut self, log: &ReplicatedLog) {
+        self.runs = Some(log.runs_from(self.claim.replay_from()));
     }
 
     /// Returns a moment at which nobody had claimed the shard from us, if the answer shows one.
@@ -169,10 +185,11 @@ impl Checkpoints {
         let spent = self.log_bytes + self.checkpoint_dirty_bytes;
         // A large state is written less often, so that checkpoints cost no more than the log.
         let due = (records >= limits.log_records && self.log_bytes >= self.checkpoint_bytes)
-            || records >= 4 * limits.log_records
+            || self.length(end) >= 4 * limits.log_records
             || self.log_bytes >= limits.dirty_bytes
             || (dirty_bytes == 0 && spent >= WORTH_TRIMMING.max(self.checkpoint_bytes / 2));
-        let overdue = records >= 8 * limits.log_records || self.log_bytes >= 2 * limits.dirty_bytes;
+        let overdue =
+            self.length(end) >= 8 * limits.log_records || self.log_bytes >= 2 * limits.dirty_bytes;
         let due = if now < self.postponed_until { overdue } else { due };
         let is_long = records >= limits.log_records || self.log_bytes >= limits.dirty_bytes;
         let may_write = self.trimming.allows_a_checkpoint(is_long);

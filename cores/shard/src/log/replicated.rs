@@ -112,6 +112,10 @@ impl ReplicatedLog {
         self.core.drain_time()
     }
 
+    pub fn runs_from(&self, position: u64) -> u64 {
+        self.core.runs_from(position)
+    }
+
     pub fn holds_up_commits(&self, tag: Tag) -> bool {
         self.core.holds_up_commits(tag)
     }
