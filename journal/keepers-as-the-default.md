@@ -17,6 +17,9 @@ Several that passed had held writes of `log/`, and so had tested nothing. They n
 - **H1622. Renames across shards starved each other on a slow store.** A rename's turn is a multiple of the log's latency, which only hurried drains had fed, by an eighth at a time. Every drain now counts. A snapshot among constant moves, which had passed its bound in one seed, keeps it since then too.
 - **P1623. A host whose log was refused lost its shard, and with it its readers.** With keepers it serves on for a lease after its log has stopped, and the monitor took that for a recovery.
 
+One is open (H1625). After a takeover and a resignation, a read waits 340 to 500 ms for a dead writer in a fifth of the seeds, on either log, and the story's bound is 500.
+We guessed at a race with the record of that writer's silence, and killed the server 250 ms later. The read then took 1,058 ms, so the guess was wrong, and we put the story back. The times fit a moment in which the successor was unsure that it could be heard.
+
 The story of 2,000 clients demands that moves at most double the 99th percentile of a sync.
 
 | In the simulator, ms | No moves | A move every 2 s | The longest pause |

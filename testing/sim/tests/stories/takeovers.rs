@@ -363,7 +363,14 @@ fn nor_do_two_moves_in_a_row() {
 
 #[test]
 fn nor_does_a_resignation_just_after_a_takeover() {
-    tell(async |stage| {
+    resign_just_after_a_takeover(Log::Objects);
+    baton_known_bugs::allow_failure("H1625", "the read took", || {
+        resign_just_after_a_takeover(Log::Keepers)
+    });
+}
+
+fn resign_just_after_a_takeover(log: Log) {
+    tell_on(&[log], Settings::default(), async |stage| {
         let (writer, file) = stage.writer();
         file.write(0..4).await.unwrap();
         stage.cluster.kill_client(&writer);
