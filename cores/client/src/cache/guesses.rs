@@ -107,17 +107,25 @@ impl Cache {
     }
 
     /// Whether to ask for the data of the small files beside this one too. A program that keeps waiting for such
-    /// files under one parent gets those at once, if the caller `can_afford` so many bytes.
-    pub fn wants_neighbours(&mut self, id: Id, can_afford: impl FnOnce(u64) -> bool) -> bool {
+    /// files under one parent gets those at once, if the caller `can_afford` so many bytes. Its read waits for them,
+    /// so the shard is asked for more than `cheap_bytes` only once two waits in a row have been in one directory.
+    pub fn wants_neighbours(
+        &mut self,
+        id: Id,
+        cheap_bytes: u64,
+        can_afford: impl FnOnce(u64) -> bool,
+    ) -> bool {
         let Some(home) = self.homes.get_mut(&id.home()) else { return false };
         let Some(bytes) = home.lacking_data(id) else { return false };
-        let is_due = home.wants_neighbours(bytes);
+        let (is_due, is_cheap) =
+            (home.wants_neighbours(bytes), bytes <= cheap_bytes || home.pack.is_some());
         let parent = id.home().birthplace().and_then(|it| self.homes.get_mut(&it));
-        let waits = parent.map_or(0, |parent| {
+        let is_promising = parent.is_some_and(|parent| {
             parent.waits_below = parent.waits_below.saturating_add(1);
-            parent.waits_below
+            let stays = parent.last_waited_in.replace(id.home()) == Some(id.home());
+            parent.waits_below > WAITS_ALONE && (stays || is_cheap)
         });
-        is_due || waits > WAITS_ALONE && self.weight < self.weight_max / 2 && can_afford(bytes)
+        is_due || is_promising && self.weight < self.weight_max / 2 && can_afford(bytes)
     }
 
     /// From the second file of a directory on, its listing. From the second under one parent on, those of

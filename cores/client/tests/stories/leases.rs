@@ -284,3 +284,28 @@ fn times_that_were_withheld_are_asked_for_again_once_the_kernel_keeps_needing_th
     story.wait(100);
     assert_eq!(uses(&mut story), 100);
 }
+
+#[test]
+fn a_reader_that_skips_between_packages_waits_for_their_other_files_only_if_those_are_cheap() {
+    use baton_protocol::{Ino, Inode};
+    let file = |package: u64, number: u64| {
+        shot().subdirectory(package, Ino(10 + package)).file(Ino(100 * package + number))
+    };
+    let wanted = |cheap_bytes, reads: &[(u64, u64)]| {
+        let (mut story, module) =
+            (Story::new(), Inode { nlink: 1, stored: 8000, ..Inode::default() });
+        let packages = (1..=6).map(|package| {
+            let files = (0..50).map(|it| (file(package, it), module.clone(), None)).collect();
+            let listing = encode(&Listing { names: Vec::new(), files, packed: None }).into();
+            Fact::Listing { dir: file(package, 0).home(), listing, granted: true }
+        });
+        story.learn(packages.chain([listing_fact()]).collect());
+        let wants = |&(package, number): &(u64, u64)| {
+            story.act(|core| core.wants_neighbours(file(package, number), cheap_bytes, |_| true))
+        };
+        Vec::from_iter(reads.iter().map(wants))
+    };
+    let reads = [(1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (5, 1)];
+    assert_eq!(wanted(100_000, &reads), [false, false, false, false, false, true]);
+    assert_eq!(wanted(500_000, &reads), [false, false, false, true, true, true]);
+}
