@@ -89,6 +89,37 @@ Servers were computing for 14% of the time, sending for 5, waiting for 65, and h
 
 **Cold lookups** ran at 82,000 requests a second, of which half loaded a page, with one shard full. Faults of fresh pages were 15% of the shards' time.
 
-### What went wrong in the run
+### What went wrong in the first run
 - The first fill began before the servers did, and was started again. The night's own files were made during the second's last seconds.
 - `scripts/ceph-bundle` failed for want of a program that nothing uses any more, and `scripts/farm check` did not tell the check where `baton` is.
+
+## The second table
+With the changes up to the mend of H226 and its threads for handshakes, appends that overlap (4de012d0), and fewer guesses after a crowd (743d78a4). These were new machines, with no files but the night's. It cost 119 core-hours.
+
+| The main job | |
+|---|---|
+| A task's wait: p50; p99, ms | **3,834; 71,827,** and the mounts' 5,243; 35,914 |
+| Unfinished; takeovers; **errors** | 1,382; 10; **13** |
+| Machines done: half; 90%; last, s. The cold start (limit 7) | 20; 41; 72 |
+| The first wave (6); the second | 29; 35; 96 and 47; 54; 67 |
+| Between them (26) | 28; 63; 91 |
+| Steps: p50; p90; longest, ms. Software; scene; textures; output | 264; 20,884; 90,276 and 229; 1,543; 27,432 and 218; 1,056; 26,949 and 406; 4,303; 47,093 |
+| Single calls: p50; p99, ms. Lookup; read; create; `fsync` | 4.1; 13,566 and 11.7; 1,507 and 23; 823 and 94; 3,768 |
+| The best 90% waited for, mean ms: lookups; reads; creates and rename; `fsync`; other writes | 3,641; 985; 851; 262; 225 |
+| Up to the first wave's 90%: computing; sending; on disk; waiting; stolen, %. Servers; gateways | 17; 11; 0; 51; 21 and 17; 17; 0; 52; 14 |
+| Keepers' machines; the rest of the store | 20; 12; 7; 49; 12 and 17; 10; 2; 51; 20 |
+| Library clients; mounts | 27; 12; 0; 45; 15 and 46; 7; 20; 17; 10 |
+| Why the last 1% were last | 95% were on four machines of clients, of which the hosts took 45 to 63% of three. They waited in the software step, for a slow server |
+
+**The collapse is gone, and one slow server now holds up the whole farm.** The hosts took 51 and 60% of two servers, and 3 to 48% of the others. While one of the two had `assets`, the median task's scene step took 4 to 9 s.
+While one had `software`, that step took 3 to 20 s, and otherwise 30 to 300 ms once clients were warm. Their shards took four to six messages for each request, and seemed only 40 to 70% busy, since stolen time does not count. The balancer even moved work to the slower one.
+
+**Thirteen tasks of healthy clients got `EIO`** (H1742), because they expired while that server was behind. One of their machines was idle. Nothing was stale, or lost without an error.
+
+The three changes came together, so each one's gain shows only in its own counter:
+
+| | Before | After |
+|---|--:|--:|
+| New connections a second at the median server, in the waves | 2,100 to 2,300 | 160 to 310 |
+| New segments a second; shards that commit through the store | 6 to 26; up to 11 | 0 to 1.7; up to 1 |
+| MB that gateways sent for a task, after the first 30 s | 4.6 to 21 | 3.2 to 6.9 |
