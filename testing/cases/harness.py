@@ -31,7 +31,8 @@ def case(*up, bug, small=None, kernel=None, busy=False, fails=None, twin=False):
     assert fails in (None, "always", "sometimes"), f"a case fails always or sometimes, not {fails!r}"
 
     def register(function):
-        first = Case(function, up, bug, small, kernel, busy, fails)
+        # An emulated machine takes long to start a process, and its keepers would always be late.
+        first = Case(function, (*up, *WITHOUT_KEEPERS) if kernel else up, bug, small, kernel, busy, fails)
         for it in [first, dataclasses.replace(first, up=(*up, *WITHOUT_KEEPERS), is_twin=True)] if twin else [first]:
             assert cases.setdefault(it.name, it) is it, f"two cases are called {it.name}"
         return function

@@ -79,8 +79,8 @@ def reap() -> list[int]:
 
 def end_descendants() -> None:
     """Orphans become our children, so this reaches all that a case has started, and nothing else."""
-    deadline = time.time() + 30
-    while (left := children()) and time.time() < deadline:
+    deadline = time.monotonic() + 30
+    while (left := children()) and time.monotonic() < deadline:
         for pid in left:
             os.kill(pid, signal.SIGKILL)
         time.sleep(0.05)
@@ -88,9 +88,9 @@ def end_descendants() -> None:
 
 
 def verdict_of(player: int, folder: str) -> str:
-    path, deadline = folder + "/verdict", time.time() + CASE_SECONDS
+    path, deadline = folder + "/verdict", time.monotonic() + CASE_SECONDS
     # A player that has answered may still be stuck in a call, until its mount is killed.
-    while time.time() < deadline:
+    while time.monotonic() < deadline:
         has_ended = player in reap()
         if os.path.exists(path) and (line := get(path).decode()).endswith("\n"):
             return " ".join(line.split())
