@@ -121,7 +121,11 @@ fn every_kind_of_file_and_of_change_comes_back_in_another_file_system() {
     assert_eq!([&counted["added"], &counted["modified"], &counted["removed"]], [7, 12, 4]);
     assert_eq!(studio.changes("@tuesday", "@tuesday"), BTreeSet::new());
 
-    let second = studio.mirror(&[]);
+    let [store, reader] = ["store", "reader.pem"].map(|it| studio.cluster.dir().join(it));
+    let [store, reader] = [&store, &reader].map(|it| it.to_str().unwrap());
+    let issue = ["credential", "issue", store, "reader", "--role=read-only", "--volumes=moana"];
+    studio.cluster.baton(&[&issue[..], &["--output", reader]].concat());
+    let second = studio.mirror(&["--no-snapshot", "--credential", reader]);
     assert!(second["incremental"] == true && second["changed"].as_u64() < Some(30), "{second}");
     assert!(second["bytes_written"].as_u64() < Some(MIB / 4), "{second}");
     let third = studio.mirror(&[]);

@@ -127,7 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
         volume: volume.id()?,
         name: volume.name,
     };
-    ensure!(dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
+    ensure!(args.no_snapshot || dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
     let (progress, failure) = Default::default();
     let status = Status {
         volume: source.name.to_string(),

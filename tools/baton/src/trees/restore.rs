@@ -22,7 +22,8 @@ use super::place::Place;
 use crate::output::{self, Output, bytes, count, table, time};
 use crate::{schedule, snapshot};
 
-const LISTED_AT_ONCE: usize = 512;
+/// So many names are put into the order of their inodes, so that a huge directory does not read a leaf for each.
+const LISTED_AT_ONCE: usize = 1 << 16;
 
 /// Bring a snapshot back from a mirror, with owners, modes, times, links, holes, ACLs and attributes, and verify it
 ///
@@ -281,8 +282,9 @@ impl Directory for Folder {
         let (Folder { image, runtime, id, .. }, mut after) = (self.clone(), Some(NameHash(0)));
         let pages = std::iter::from_fn(move || {
             Some(match runtime.block_on(image.names(id, after.take()?, LISTED_AT_ONCE)) {
-                Ok(page) => {
+                Ok(mut page) => {
                     after = page.get(LISTED_AT_ONCE - 1).map(|it| it.name.hashed());
+                    page.sort_by_key(|it| (it.entry.id.home(), it.entry.id.serial()));
                     Vec::from_iter(page.into_iter().map(|it| Ok(it.name)))
                 }
                 Err(error) => vec![Err(error)],
