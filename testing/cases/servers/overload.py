@@ -16,9 +16,9 @@ def cold_crowd_at_a_server_that_is_short_of_processors(c):
     subprocess.check_call(["nft", f"table inet overload {{\ncounter dials {{ }}\nchain c {{\ntype filter hook input priority 0\ntcp dport {port} tcp flags syn counter name dials\n}}\n}}"])
     core = busy_core(1)
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {core} or {core})
-    for thread, name in threads_of(c.pid("server-1")).items():
-        if name.startswith("greeter"):
-            os.sched_setaffinity(thread, [core]), os.setpriority(os.PRIO_PROCESS, thread, 19)
+    assert (greeters := [thread for thread, name in threads_of(c.pid("server-1")).items() if name == "greeter"])
+    for thread in greeters:
+        os.sched_setaffinity(thread, [core]), os.setpriority(os.PRIO_PROCESS, thread, 19)
     report = json.loads(must(c, *crowd, "--prepared", "--json"))
     dials = json.loads(subprocess.check_output(["nft", "--json", "list", "counters"]))["nftables"][-1]["counter"]["packets"]
     if report["takeovers"] or dials > 4 * CLIENTS:
