@@ -28,3 +28,6 @@ After the first two and W217's fixes, ten runs of ten had no wrong answer and no
 
 ## What is left
 Renewals of leases and holds grow with the clients and their open files, not with the work done. If a server or a client gets too little of a processor even for those, write leases end. That took 4,000 clients and their servers on about one and a half cores.
+
+[Later work](../overload.md) did both of the things that we had not done, for a server that says that it is overloaded. A hold no longer expires while its link waits unread.
+One still can if its client has no link for a whole write lease, or gets no processor itself.

@@ -1,6 +1,8 @@
 # H226: a server that is full of packets is taken for dead
 
-Open. It was seen in two of three nights with 4,300 clients, which had a p99 of 14 and 25 s and no wrong answer. All of this is from their logs and meters. It has not been reproduced.
+Fixed, as [Overload must make no work](../overload.md) tells. Its case is `cold_crowd_at_a_server_that_is_short_of_processors`.
+
+It was seen in two of three nights with 4,300 clients, which had a p99 of 14 and 25 s and no wrong answer. All of this is from their logs and meters.
 
 ## What happened
 | | The first | The second |
@@ -20,7 +22,7 @@ It counts requests, and the shard thread's share of a processor. A machine that 
 Release 0.2.0 had none in two nights, on hosts that took 25% and not 35. We found nothing in [that day's changes](../packets.md) that adds a dial. Pacing spreads the dials after a move, and settlement makes fewer.
 The stricter rule for correcting a plan cannot have mattered, since no correction would have been due. Five nights are too few to rule any of them out.
 
-## What to try
+## What we meant to try
 - Greet other servers ahead of clients, or count a failed check for less while the server's heartbeats say that it is busy.
 - Let a client keep a link for longer than 2 s while the cluster says that its server lives.
 - Count renewals and revocations as load.
