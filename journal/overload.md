@@ -71,6 +71,9 @@ A farm's machines have a fixed number of slots, which bounds what is half done.
 Our first rule left alone each directory that had been hot for under 12 s. The balancer then picked shots apart round their hot directories: 9 moves where 4 will do, and two more of its tests failed.
 So it looks at the whole cluster. A rise to 1.5 times the median of 21 s is a wave for 12 s, unless the cluster was at rest or moves have just made room. That has only met the pretend farm of its tests.
 
+In the next night at full size, a server whose host took half of its processors had what everybody reads. Its thread was 40 to 70% busy, so the balancer was slow to relieve it, and then chose another slow one.
+So a server that says that it is overloaded now counts as full, and for 30 s is the last to be given load. A directory that is all of a slow server's load still stays there.
+
 ## What it costs
 A way that breaks while its server is overloaded is noticed later. A cut takes 8 s and not 1, and lost large packets about 10 s. A write lease is 20 s.
 A server that can make no connections keeps its shards for as long as it is overloaded. Clients of wire 18 hear nothing of all this, and probe as before.

@@ -68,6 +68,8 @@ pub struct Balancer {
     strained: BTreeMap<ShardId, Tick>,
     /// Since when each has been nearly busy.
     warm: BTreeMap<ShardId, Tick>,
+    /// When each last said that it was overloaded, within a [`REST`].
+    overloaded: BTreeMap<ShardId, Tick>,
     planned: VecDeque<Move>,
     in_flight: Vec<(Tick, Move)>,
     /// No plan before this.
@@ -89,6 +91,11 @@ impl Balancer {
         self.reports.insert(report.shard, (now, report));
     }
 
+    /// A server that is short of processors serves few requests and uses little of one, and yet is full.
+    pub fn hear_of_overload(&mut self, now: Tick, server: ShardId) {
+        self.overloaded.insert(server, now);
+    }
+
     /// The directories whose subdirectories it would like to [be told](Balancer::listed) now.
     pub fn listings_wanted(&mut self, now: Tick, rules: &Rules) -> Vec<Id> {
         if rules.off { Vec::new() } else { self.families.listings_wanted(now) }
@@ -106,6 +113,7 @@ impl Balancer {
         let follows_moves = now < self.measuring_until + CORRECTION;
         let is_wave = self.waves.observe(now, latest().map(|(_, rate)| rate).sum(), follows_moves);
         self.resting.retain(|_, until| now < *until);
+        self.overloaded.retain(|_, at| now - *at < REST);
 
         let mut owners = self.owners();
         self.in_flight.retain(|(_, wish)| owner(&owners, wish.dir) != Some(wish.to));
@@ -121,6 +129,7 @@ impl Balancer {
 
         let heat = std::mem::take(&mut self.heat);
         let mut picture = Picture::new(&heat, rules, owners, fresh(&self.reports, now));
+        picture.avoid(self.overloaded.keys().copied());
         self.watch_strain(now, rules, &picture);
         let (before, most) = (self.in_flight.len(), IN_FLIGHT_MAX.max(picture.importers().count()));
         while self.in_flight.len() < most
@@ -187,9 +196,10 @@ impl Balancer {
         let warm = servers.iter().filter(|(_, (load, _))| *load >= NEARLY_BUSY * busy);
         self.warm = since(&self.warm, warm.map(|(&server, _)| server), now);
         let uneven = threshold(picture);
-        servers.retain(|_, &mut (load, utilisation)| {
-            load > uneven
-                && (load >= busy || utilisation >= BUSY_UTILISATION && load >= busy / 10.0)
+        servers.retain(|server, &mut (load, utilisation)| {
+            let is_full = utilisation >= BUSY_UTILISATION
+                || self.overloaded.get(server).is_some_and(|at| now - *at < FRESH);
+            load > uneven && (load >= busy || is_full && load >= busy / 10.0)
         });
         self.strained = since(&self.strained, servers.into_keys(), now);
     }

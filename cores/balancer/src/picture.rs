@@ -1,6 +1,6 @@
 //! Who owns what and how loaded that makes them, with moves applied as they are planned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::{Id, ShardId};
 
@@ -28,6 +28,7 @@ pub struct Picture<'a> {
     hosts: BTreeMap<ShardId, ShardId>,
     /// By server.
     loads: BTreeMap<ShardId, f64>,
+    avoided: BTreeSet<ShardId>,
 }
 
 impl<'a> Picture<'a> {
@@ -38,9 +39,15 @@ impl<'a> Picture<'a> {
         fresh: impl Iterator<Item = &'r Report>,
     ) -> Picture<'a> {
         let hosts = fresh.map(|report| (report.shard, report.server)).collect();
-        let mut picture = Picture { heat, rules, owners, hosts, loads: BTreeMap::new() };
+        let (loads, avoided) = Default::default();
+        let mut picture = Picture { heat, rules, owners, hosts, loads, avoided };
         picture.weigh();
         picture
+    }
+
+    /// They are the last to be given load, however idle they look.
+    pub fn avoid(&mut self, servers: impl Iterator<Item = ShardId>) {
+        self.avoided.extend(servers);
     }
 
     pub fn load(&self, server: ShardId) -> f64 {
@@ -129,7 +136,9 @@ impl<'a> Picture<'a> {
     /// Among the idle, the one with the fewest subtrees.
     fn idlest(&self) -> Option<ShardId> {
         let subtrees = |shard| self.owners.values().filter(|&&owner| owner == shard).count();
-        self.importers().min_by_key(|&server| (self.load(server) as u64, subtrees(server)))
+        self.importers().min_by_key(|&server| {
+            (self.avoided.contains(&server), self.load(server) as u64, subtrees(server))
+        })
     }
 
     fn owner(&self, dir: Id) -> Option<ShardId> {

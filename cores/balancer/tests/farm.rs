@@ -204,6 +204,19 @@ fn a_wave_that_stays_on_one_server_moves_nothing_unless_it_lasts() {
 }
 
 #[test]
+fn a_server_that_says_that_it_is_overloaded_is_relieved_of_a_small_load_and_given_none() {
+    let mut farm = Farm::of(4, 1);
+    (0..6).for_each(|number| farm.heat(shot(number), 500.0));
+    assert_eq!(farm.run(30), []);
+    let mut moves = Vec::new();
+    for _ in 0..15 {
+        [0, 1].into_iter().for_each(|it| farm.balancer.hear_of_overload(farm.now, ShardId(it)));
+        moves.extend(farm.run(1));
+    }
+    assert!(farm.load(0) <= 1500.0 && farm.load(1) == 0.0, "{moves:?}");
+}
+
+#[test]
 fn a_server_that_joins_gets_its_share() {
     let mut farm = Farm::of(23, 1);
     (0..96).for_each(|number| farm.heat(shot(number), 4000.0));

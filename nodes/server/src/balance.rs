@@ -60,6 +60,9 @@ pub async fn run(
         tell_host_of(FIRST_SHARD, News::Load(load));
         }
                         if hosting.serves(FIRST_SHARD) {
+                            for server in node.dialer.overloaded_servers() {
+                                balancer.hear_of_overload(clock::tick(), server);
+                            }
                             let rules = rules(&node.roster.borrow().orders);
                             for wish in balancer.decide(clock::tick(), &rules) {
                                 tell_host_of(wish.from, News::Move(wish));
