@@ -72,7 +72,7 @@ pub async fn run(args: Args, cluster: Option<Cluster>) -> Result<()> {
         std::fs::write(path, plot).with_context(|| format!("cannot write {}", path.display()))?;
     }
     if let Some(path) = &common.tasks {
-        let written = std::fs::write(path, record::tasks_as_csv(&report.tasks));
+        let written = std::fs::write(path, report.tasks_as_csv());
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     ensure!(

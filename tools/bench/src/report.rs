@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value};
 
-use crate::record::{Count, Phase, Record, TaskTrace, Timing};
+use crate::record::{Count, Phase, Record, TaskTrace, Timing, tasks_as_csv};
 
 pub struct Report {
     figures: Map<String, Value>,
@@ -79,6 +79,10 @@ impl Report {
         let mut figures = self.figures.clone();
         figures.insert("wrong_answer_examples".into(), self.wrong_answers.clone().into());
         figures.into()
+    }
+
+    pub fn tasks_as_csv(&self) -> String {
+        tasks_as_csv(&self.tasks)
     }
 
     pub fn table(&self) -> String {

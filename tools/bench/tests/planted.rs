@@ -146,7 +146,23 @@ async fn an_honest_night_counts_and_nine_calls_in_ten_change_nothing() {
     assert!(report.counts(), "{}", report.table());
     assert!(report.json()["unchanging_percent"].as_f64().unwrap() >= 90.0);
     assert_eq!(report.json()["tasks"], 40);
+    each_task_has_one_wait_by_steps_and_by_calls(&report.tasks_as_csv());
     assert!(report.plot.unwrap().contains("<polyline"));
+}
+
+fn each_task_has_one_wait_by_steps_and_by_calls(csv: &str) {
+    let (head, rows) = csv.split_once('\n').unwrap();
+    assert_eq!(rows.lines().count(), 46, "those of the warm-up are among them");
+    for row in rows.lines() {
+        let sum = |names: &[&str]| -> f64 {
+            let cells = head.split(',').zip(row.split(',')).filter(|(it, _)| names.contains(it));
+            cells.map(|(_, ms)| ms.parse::<f64>().unwrap()).sum()
+        };
+        let steps = sum(&["software", "scene", "textures", "output"]);
+        let calls = sum(&["lookup", "read", "create", "write", "fsync", "close", "rename"]);
+        // Each cell is rounded to a hundredth.
+        assert!(steps > 0.0 && (steps - calls).abs() < 0.06, "{head}\n{row}");
+    }
 }
 
 #[tokio::test]
