@@ -35,8 +35,10 @@ With 2,000 library clients on a busy machine, a create on one shot took 2.4 ms a
 ## A reader that skips between packages
 A cold task waited 7 to 17 times for a module, mostly with the 400 kB of its neighbours. Such a reply costs the shard 2.2 ms of processor time and the mount about as much. A module alone comes in 0.3 ms.
 
-So neighbours now come at once only if they cost at most four round trips, if a pack has them, or if two waits in a row were in one directory. A crowd's reads go by packs, and are as before.
+So neighbours now come at once only if they are no more than 256 KiB or cost at most four round trips, if a pack has them, or if two waits in a row were in one directory. A crowd's reads go by packs, and are as before.
 On the busy machine, the first four tasks' waits for modules summed to 107 and 98 ms before, and 43 and 67 after. A night of 6 s has 53 requests a task where it had 46, and they end once the mount is warm.
+
+The first version lacked the 256 KiB, which is what the credit for guesses takes a wait to cost. A story of the simulator with packages of 192 kB then failed.
 
 We did not fetch them in the background. They would stand ahead of the next module on the same link, and ahead of other mounts' creates on the shard.
 
