@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error as Refusal, Id, Op};
+use baton_protocol::{Error as Refusal, Id};
 use futures::future::{Either, join, join_all, join3, select, try_join, try_join_all};
 
 use crate::{Client, Error, Result};
@@ -35,19 +35,12 @@ impl Client {
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
         if id.is_directory() {
-            self.sync_directory(id).await?;
+            try_join(self.make_durable(id), self.let_others_catch_up(id)).await?;
         } else {
             self.make_durable(id).await?;
             self.review_unless_cached(id).await?;
         }
         self.driver().with(|core| core.check_complete(id))
-    }
-
-    /// Under a server of wire 17, other clients may have buffered changes there.
-    async fn sync_directory(&self, dir: Id) -> Result<()> {
-        self.driver().ask(Op::AwaitBuffered { dir }).await?;
-        self.make_durable(dir).await?;
-        self.let_others_catch_up(dir).await
     }
 
     /// `syncfs`. Fails while any file lacks a write that this client or one that it may have replaced has lost,
