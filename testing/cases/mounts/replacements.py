@@ -221,3 +221,12 @@ def upgrade_of_the_package_leaves_the_old_mount(c):
     are_new = [os.stat(path).st_dev != device for path, device in zip(paths, before)]
     if upgrade.returncode or are_new != [True, False] or "cannot be replaced" not in upgrade.stderr:
         return f"an upgrade has ended with {upgrade.returncode}, replaced {are_new}, and said {upgrade.stderr!r}"
+
+
+@case(*ONE_SERVER, bug="R1660")
+def down_loses_the_writes_of_a_replacement(c):
+    replace(c)
+    assert end(c, "mount-0") and c.baton("up", c.dir) == 0
+    os.write(os.open(c.a + "/log", os.O_WRONLY | os.O_CREAT), FRAME)
+    if c.baton("down", c.dir) or not end(c, "new") or c.baton("up", c.dir) or get(c.a + "/log") != FRAME:
+        return "`baton down` has failed, left the replacement running, or lost its write"

@@ -136,9 +136,13 @@ impl Mount {
         self.note(VOLUME).unwrap_or_default()
     }
 
-    fn signed_note(&self, ending: &str) -> Option<Vec<u8>> {
+    pub fn label(&self) -> Option<Label> {
         let (major, minor) = self.device.split_once(':')?;
-        let label = Label::of((major.parse().ok()?, minor.parse().ok()?))?;
+        Label::of((major.parse().ok()?, minor.parse().ok()?))
+    }
+
+    fn signed_note(&self, ending: &str) -> Option<Vec<u8>> {
+        let label = self.label()?;
         let note = std::fs::read(Path::new(NOTES).join(self.device.clone() + ending)).ok()?;
         note.strip_prefix(format!("{}\n", label.0).as_bytes()).map(Vec::from)
     }

@@ -143,7 +143,9 @@ impl Local {
                 arguments.extend(["--machine".into(), name.clone()]);
             }
             arguments.extend(self.settings.mount_options.iter().map(|list| format!("-o{list}")));
-            Process::new(self, name, arguments, at)
+            let mut process = Process::new(self, name, arguments, at);
+            process.mountpoint = Some(self.mountpoint(number));
+            process
         };
         (0..self.settings.mounts).map(mount).collect()
     }

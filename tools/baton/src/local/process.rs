@@ -20,6 +20,8 @@ pub struct Process {
     ceph_conf: Option<PathBuf>,
     credential: Option<PathBuf>,
     pid_file: PathBuf,
+    /// Where it is mounted, if it is a mount. Somebody may have replaced it there.
+    pub(super) mountpoint: Option<PathBuf>,
     pub log: PathBuf,
     child: Option<Child>,
 }
@@ -39,6 +41,7 @@ impl Process {
             name,
             arguments,
             mark,
+            mountpoint: None,
             child: None,
         }
     }
@@ -108,6 +111,20 @@ impl Process {
     }
 
     fn pid(&self) -> Option<Pid> {
+        self.replacement().or_else(|| self.started())
+    }
+
+    fn replacement(&self) -> Option<Pid> {
+        let (mountpoint, table) = (self.mountpoint.as_ref()?, crate::mounts::Table::read().ok()?);
+        let top =
+            table.all_ours().find(|it| it.point() == mountpoint && table.cover_of(it).is_none())?;
+        let pid = top.label()?.process() as i32;
+        let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+        let replaces = arguments.split(|&byte| byte == 0).any(|word| word == b"--replace");
+        Pid::from_raw(pid).filter(|_| replaces && !is_dying(pid))
+    }
+
+    fn started(&self) -> Option<Pid> {
         let pid: i32 = fs::read_to_string(&self.pid_file).ok()?.trim().parse().ok()?;
         let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
         let is_ours = arguments.split(|&byte| byte == 0).any(|word| word == self.mark.as_bytes());
