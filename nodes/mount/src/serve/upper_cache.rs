@@ -55,11 +55,6 @@ impl UpperCache for KernelCache {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         self.begin(|it| {
             it.names.hear_of_revocations(&stale);
-            for subject in &stale {
-                if let Stale::Inode(id) = subject {
-                    it.files.nodes_of(*id).into_iter().for_each(|node| it.files.distrust(node));
-                }
-            }
             let mut recall = it.caches.ledger().revoke(stale, now());
             let mappings = it.files.revoke_mappings(&mut recall);
             async move {
