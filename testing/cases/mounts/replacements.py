@@ -1,14 +1,15 @@
 """`baton mount --replace`: two processes serve one path, and programs take them for one."""
-import fcntl, mmap, os, signal, sqlite3, subprocess, urllib.request
+import fcntl, mmap, os, signal, sqlite3, subprocess, sys, urllib.request
 from harness import BATON, CLONE_NEWNS, case, child, error_of, get, libc, put, run
-from helpers.commands import beside
+from helpers.commands import beside, content
 from helpers.constants import PAGE
-from helpers.processes import wait_until
+from helpers.processes import is_stopped, wait_until
 from helpers.stores import address, servers, start
 from mounts.options import install_the_package
 from mounts.restarts import FRAME, Tasks, left_by_an_unmount, mounts_at
 
 ONE_SERVER = ("--servers", "1")
+MNT_FORCE = 1
 
 
 def begin_to_replace(c, name, *options, source="", prefix=()):
@@ -29,6 +30,13 @@ def shell(script, **how):
     task = subprocess.Popen([*how.pop("prefix", ()), "sh", "-ec", f"echo; read line; {script}"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, **how)
     task.stdout.readline()
     return task
+
+
+def lose_a_store(c, pages):
+    pages.write(b"line"), c.signal("mount-0", signal.SIGSTOP)
+    assert wait_until(lambda: c.times_logged("server-*", "a write lease expired"), 90)
+    c.signal("mount-0", signal.SIGCONT)
+    assert wait_until(lambda: c.times_logged("mount-0", "new calls work again"), 90)
 
 
 def under_a_render(c):
@@ -197,10 +205,7 @@ def reader_misses_stores_into_a_mapping_on_the_other_process(c):
 def loss_of_the_old_process_cannot_be_listed_or_accepted(c):
     put(c.a + "/log", bytes(PAGE))
     pages = mmap.mmap(os.open(c.a + "/log", os.O_RDWR), PAGE)
-    replace(c), pages.write(b"line"), c.signal("mount-0", signal.SIGSTOP)
-    assert wait_until(lambda: c.times_logged("server-*", "a write lease expired"), 90)
-    c.signal("mount-0", signal.SIGCONT)
-    assert wait_until(lambda: c.times_logged("mount-0", "new calls work again"), 90)
+    replace(c), lose_a_store(c, pages)
     if run("sync", "-f", c.a) == 0 or f"{c.a}/log".encode() not in subprocess.check_output([BATON, "losses", c.a]):
         return "a sync or `baton losses` misses what the old mount has lost"
     if run(BATON, "losses", c.a, "--acknowledge") or run("sync", "-f", c.a):
@@ -230,3 +235,37 @@ def down_loses_the_writes_of_a_replacement(c):
     os.write(os.open(c.a + "/log", os.O_WRONLY | os.O_CREAT), FRAME)
     if c.baton("down", c.dir) or not end(c, "new") or c.baton("up", c.dir) or get(c.a + "/log") != FRAME:
         return "`baton down` has failed, left the replacement running, or lost its write"
+
+
+@case(*ONE_SERVER, bug="L1680")
+def copy_of_a_file_onto_itself_destroys_it_after_a_replacement(c):
+    """One path is relative, and so leads to the old mount."""
+    os.mkdir(shot := c.a + "/shot"), put(shot + "/frame", FRAME), os.chdir(shot), replace(c)
+    for command in (["cp"], ["cp", "-f"], ["mv"], ["install"], [sys.executable, "-c", "import shutil, sys; shutil.move(*sys.argv[1:])"]):
+        for paths in (["frame", shot + "/frame"], [shot + "/frame", "frame"]):
+            if (status := run(*command, *paths)) == 0 or content(c.b + "/shot/frame") != FRAME:
+                return f"{command} {paths} has ended with {status}, or destroyed the file"
+    if run("sh", "-ec", f"cp frame {shot}/copy; cp {shot}/frame copy; mv copy {shot}/moved; rm moved {shot}/frame"):
+        return "commands on different files fail"
+
+
+@case(*ONE_SERVER, "--write-lease", "6s", bug="R1660")
+def end_of_a_mount_that_had_lost_a_write_fails_a_task(c):
+    put(c.a + "/log", bytes(PAGE))
+    lose_a_store(c, pages := mmap.mmap(log := os.open(c.a + "/log", os.O_RDWR), PAGE))
+    replace(c)
+    assert run("sync", "-f", c.a)
+    task = shell("true", prefix=(BATON, "run", c.a, "--"))
+    pages.close(), error_of(os.close, log)
+    assert end(c, "mount-0")
+    task.communicate(b"\n")
+    return task.returncode and f"a task that began after the loss has ended with {task.returncode}"
+
+
+@case(*ONE_SERVER, bug="R1660")
+def frozen_process_of_an_aborted_mount_holds_up_the_next(c):
+    busy = os.open(c.a, os.O_RDONLY)
+    c.signal("mount-0", signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(c.pid("mount-0"))) and libc.umount2(c.a.encode(), MNT_FORCE) and error_of(os.fstatvfs, busy)
+    replace(c)
+    return run(BATON, "run", c.a, "--", "touch", c.a + "/frame") and "a task on the next mount fails or waits"

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_client::Client;
 use baton_fuse::Errno;
 use baton_mount::{Inquiry, Options};
-use baton_protocol::{Id, Machine};
+use baton_protocol::{Id, Ino, Machine};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,16 +27,19 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::place::Place;
+use super::sights::Sights;
 use crate::mounts::{Mount, NOTES, Notes};
 
 const FOLDERS: &str = "successions";
+const SIGHTS: &str = "sights";
 const GROUND: &str = "ground";
 /// Ends the name of what is not yet in its place.
 const DRAFT: &str = ".draft";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(10);
-/// A question is one byte: the position of an inquiry here, or else the news that the member has been replaced.
+/// A question is one byte: the position of an inquiry here, or else the news of a replacement.
 const INQUIRIES: [Inquiry; 3] = [Inquiry::Sync, Inquiry::Stamp, Inquiry::FlushedStamp];
+const COMING: u8 = u8::MAX - 1;
 const REPLACED: u8 = u8::MAX;
 /// Stands for the stamp of a member that has died.
 const DEAD: &str = "dead";
@@ -57,6 +60,7 @@ struct Ground {
 struct Folder {
     name: String,
     lock: File,
+    sights: Sights,
 }
 
 pub struct Succession {
@@ -95,10 +99,15 @@ fn write_privately(path: &Path, text: &[u8]) -> io::Result<()> {
     File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(text)
 }
 
+fn put_in_place(member: &Path, last: &str) -> io::Result<()> {
+    let draft = member.with_extension(&DRAFT[1..]);
+    write_privately(&draft, last.as_bytes()).and_then(|()| fs::rename(draft, member))
+}
+
 fn members_in(folder: &str) -> io::Result<Vec<String>> {
     let names = fs::read_dir(path_of(folder))?.map(|it| Ok(it?.file_name().display().to_string()));
     let names = names.collect::<io::Result<Vec<_>>>()?.into_iter();
-    Ok(names.filter(|it| it != GROUND && !it.ends_with(DRAFT)).collect())
+    Ok(names.filter(|it| it != GROUND && it != SIGHTS && !it.ends_with(DRAFT)).collect())
 }
 
 /// The other mounts that run in this one's succession.
@@ -116,8 +125,9 @@ impl Folder {
     fn of(mount: &Mount) -> Option<Folder> {
         let name = mount.succession()?;
         let lock = File::open(path_of(&name)).ok()?;
-        (lock.try_lock().is_err() && lock.try_lock_shared().is_ok())
-            .then_some(Folder { name, lock })
+        let sights = Sights::open(&path_of(&name).join(SIGHTS)).ok()?;
+        let has_members = lock.try_lock().is_err() && lock.try_lock_shared().is_ok();
+        has_members.then_some(Folder { name, lock, sights })
     }
 
     /// It also removes those in which no member runs.
@@ -134,8 +144,18 @@ impl Folder {
         let lock = File::open(&draft)?;
         lock.lock_shared()?;
         write_privately(&draft.join(GROUND), &serde_json::to_vec(ground)?)?;
+        let sights = Sights::open(&draft.join(SIGHTS))?;
         fs::rename(draft, path_of(&name))?;
-        Ok(Folder { name, lock })
+        Ok(Folder { name, lock, sights })
+    }
+
+    /// For a mount whose connection has ended. Its process may be stuck, and must hold nobody up.
+    fn bury(&self, dead: &Mount) {
+        let members = members_in(&self.name).unwrap_or_default().into_iter();
+        let paths = members.filter(|it| it.split('-').next() == Some(dead.device()));
+        for path in paths.map(|it| path_of(&self.name).join(it)).filter(|it| !it.is_file()) {
+            _ = put_in_place(&path, DEAD);
+        }
     }
 
     fn ground(&self) -> Result<Ground> {
@@ -180,12 +200,27 @@ impl Succession {
             Some(_) => folder = Folder::found(&own).ok(),
             None => options.client.machine = theirs.and_then(|it| it.machine),
         }
+        if let Some((folder, dead)) = folder.as_ref().zip(earlier.filter(|_| !replaces)) {
+            folder.bury(dead);
+        }
         let is_shared = options.client.shares_its_place;
         let company = Mutex::new(Company { is_shared, has_been_shared: is_shared, deaths: 0 });
         let (member, client) = Default::default();
         let succession = Arc::new(Succession { folder, place, member, client, company });
         options.succession = Some(succession.clone());
         Ok(succession)
+    }
+
+    pub fn has_company(&self) -> bool {
+        self.follow_company(0)
+    }
+
+    /// Returns once the others know that their place is shared.
+    pub fn announce(&self) -> Result<()> {
+        let asked = || tokio::runtime::Handle::current().block_on(self.ask_others(COMING));
+        tokio::task::block_in_place(asked)
+            .map(drop)
+            .context("the mount to be replaced does not answer")
     }
 
     /// From now on the others wait for this mount's answers, and its death fails their tasks.
@@ -215,11 +250,8 @@ impl Succession {
     pub fn leave(&self, stamp: Option<String>) {
         let Some((folder, member)) = self.folder.as_ref().zip(self.member.get()) else { return };
         let path = path_of(&folder.name).join(&member.name);
-        let (draft, last) = (path.with_extension(&DRAFT[1..]), stamp.map(|it| self.news(it)));
-        _ = match last.filter(|it| !it.is_empty()) {
-            Some(last) => {
-                write_privately(&draft, last.as_bytes()).and_then(|()| fs::rename(draft, path))
-            }
+        _ = match stamp.map(|it| self.news(it)).filter(|it| !it.is_empty()) {
+            Some(last) => put_in_place(&path, &last),
             None => fs::remove_file(path),
         };
         if folder.lock.try_lock().is_ok() {
@@ -257,14 +289,17 @@ impl Succession {
                 let probe = probe.clone();
                 while tasks.try_join_next().is_some() {}
                 tasks.spawn(async move {
-                    let inquiry = INQUIRIES.get(usize::from(stream.read_u8().await?));
+                    let question = stream.read_u8().await?;
+                    let inquiry = INQUIRIES.get(usize::from(question));
+                    this.follow_company(0);
                     let stamp = answerer(*inquiry.unwrap_or(&Inquiry::Stamp)).await;
                     let answer: Answer = stamp.map(|it| this.news(it)).map_err(Errno::raw_os_error);
                     stream.write_all(&serde_json::to_vec(&answer)?).await?;
                     drop(stream);
                     // Two replacements that start at once tell each other.
-                    if inquiry.is_none() && probe.keep_busy().is_none() && !tell.send_replace(true)
-                    {
+                    if question == REPLACED && probe.keep_busy().is_none() {
+                        tell.send_replace(true);
+                    } else if question == COMING {
                         this.until_alone().await;
                     }
                     io::Result::Ok(())
@@ -305,9 +340,8 @@ impl Succession {
 
     /// The stamps of the others, by their names.
     async fn ask_others(&self, question: u8) -> Result<BTreeMap<String, String>, Errno> {
-        let Some((folder, own)) = self.folder.as_ref().zip(self.member.get()) else {
-            return Ok(BTreeMap::new());
-        };
+        let Some(folder) = &self.folder else { return Ok(BTreeMap::new()) };
+        let own = self.member.get().map(|it| &it.name);
         let others = match members_in(&folder.name) {
             Ok(all) => all.into_iter(),
             // Somebody has removed the folder, or we have no descriptor left.
@@ -318,7 +352,7 @@ impl Succession {
                 return Ok(BTreeMap::from_iter(unknown));
             }
         };
-        let asked = others.filter(|it| *it != own.name).map(async |name| {
+        let asked = others.filter(|it| Some(it) != own).map(async |name| {
             let answer = ask(&path_of(&folder.name).join(&name), question).await;
             answer.map(|it| (name, it)).map_err(Errno::from_raw_os_error)
         });
@@ -350,6 +384,14 @@ async fn ask(member: &Path, question: u8) -> Answer {
 }
 
 impl baton_mount::Succession for Succession {
+    fn show_device(&self, thread: u32, file: Ino) {
+        self.folder.iter().for_each(|it| it.sights.note(thread, file));
+    }
+
+    fn has_shown_two_devices(&self, thread: u32, file: Ino) -> bool {
+        self.folder.as_ref().is_some_and(|it| it.sights.differ(thread, file))
+    }
+
     fn inquire(&self, inquiry: Inquiry, own: String) -> BoxFuture<'_, Result<String, Errno>> {
         Box::pin(async move {
             let Some((folder, member)) = self.folder.as_ref().zip(self.member.get()) else {
