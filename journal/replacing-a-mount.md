@@ -16,7 +16,7 @@ A parent that is not shared is so for two system calls. We tried this with tmpfs
 
 - Each try copies the namespace, so `/proc` is searched first, and a user that is found is then watched alone.
 - A mount in the middle of three has a covered parent. The link of that parent's user, and the root's file handle, lead to it.
-- A mount with others in it is passed over by such an unmount, so those must go first. Only `/proc` can say when. The old mount is made read-only before, so that a user which `/proc` has missed gets `EROFS`, and not the directory beneath.
+- A mount with others in it is passed over by such an unmount, so those would have to go first, and only `/proc` can say when. We first did that, after making the old mount read-only. An independent test then got `ENOENT` and `EROFS` in tasks that `/proc` had not shown: a chain of short steps, and a process whose first thread had ended (W1683). Such a mount now stays until its path is unmounted.
 
 ## Two processes, one path
 Programs take the two for one file system, so whatever covers a whole mount must cover both.
@@ -34,11 +34,26 @@ We expected to have to refuse SQLite's WAL mode. But pages that can be stored in
 A reader without write access did miss stores, since it borrows nothing. The shard already tells a machine's mounts of each other's lent pages, so while a place is shared, such a reader borrows too.
 Its pages are then marked like a writer's, so a crash of its mount makes the file count as incomplete. A mount whose credential cannot write cannot borrow, but then its twin had the same one, as a rule.
 
+## One file with two devices (L1680)
+An independent test found that `cp frame /film/shot/`, typed in an old working directory, emptied the frame, and `mv` removed it. Both tell that two paths are one file by `st_dev`, which we cannot choose.
+
+| Option | Verdict |
+|---|---|
+| Move working directories to the new mount, as a tracer | It would end most `EXDEV`s too, but interrupts every program's calls, and misses open directories. Not built |
+| Refuse a caller that has the file open through the other mount | `mv` has not. Not built |
+| **Refuse a thread to which `stat` has shown both devices** | Chosen. That is the very wrong answer on which it acts. The mounts share a table of such sights, which costs a `stat` two calls while a place is shared |
+
+A script that compares in one process and removes in another, as `rsync --remove-source-files` does, is not guarded.
+
+## The night
+`scripts/check-healing --faults replace` on two nodes rendered 378 frames through 11 replacements, and no attempt failed.
+With kills, freezes and evictions among them, 12 tasks exited with 75 for nothing: a mount that had once lost a write ends with an error, and we had taken that for a death. It now leaves the stamp of its last flush.
+
 ## Release 0.2.1
 Its syncs would not cover the new process, its lost writes have no marks, and its readers would not borrow. None of that can be mended from outside, so the command refuses it.
 
 ## What is left
 - `EXDEV` between an old working directory and a new path, and all that Linux keeps for each inode by itself. Only passing `/dev/fuse` on would end those.
 - A lock on a directory stops a replacement, but one that is taken later through the old mount does not hold against the new one (K36).
-- Where mounts lay in the old one and the namespace has peers, their copies keep the old process until they end.
+- An old process with mounts in it stays, with three of the machine's groups of fanotify.
 - The unit's reload has not run under a real systemd.

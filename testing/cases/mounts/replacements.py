@@ -1,6 +1,6 @@
 """`baton mount --replace`: two processes serve one path, and programs take them for one."""
 import fcntl, mmap, os, signal, sqlite3, subprocess, sys, urllib.request
-from harness import BATON, CLONE_NEWNS, case, child, error_of, get, libc, put, run
+from harness import BATON, CLONE_NEWNS, background, case, child, error_of, get, libc, put, run
 from helpers.commands import beside, content
 from helpers.constants import PAGE
 from helpers.processes import is_stopped, wait_until
@@ -9,7 +9,7 @@ from mounts.options import install_the_package
 from mounts.restarts import FRAME, Tasks, left_by_an_unmount, mounts_at
 
 ONE_SERVER = ("--servers", "1")
-MNT_FORCE = 1
+MNT_FORCE, SYS_EXIT = 1, 60
 
 
 def begin_to_replace(c, name, *options, source="", prefix=()):
@@ -127,10 +127,20 @@ def unmount_leaves_a_replaced_mount_at_its_path(c):
 def replacement_bares_a_nested_mount(c):
     os.makedirs(out := c.a + "/shot/out")
     assert run("mount", "-t", "tmpfs", "none", out) == 0
-    render = shell("echo pixels >out/1", cwd=c.a + "/shot")
-    replace(c), replace(c, "newer"), put(out + "/2", FRAME), render.communicate(b"\n")
-    if not end(c, "mount-0", "new") or (sorted(os.listdir(out)), mounts_at(out), os.listdir(c.b + "/shot/out")) != (["1", "2"], 1, []):
-        return f"an old mount stays, or the {mounts_at(out)} mounts within show {os.listdir(out)}"
+    ready, go = os.pipe()
+
+    def render():
+        """Its first thread has ended, so `/proc` shows no working directory."""
+        os.chdir(c.a + "/shot"), background(lambda: (os.read(ready, 1), os._exit(bool(error_of(put, "out/1", FRAME)))))
+        libc.syscall(SYS_EXIT, 0)
+
+    pid = child(render)
+    assert wait_until(lambda: error_of(os.readlink, f"/proc/{pid}/cwd"))
+    replace(c), replace(c, "newer"), put(out + "/2", FRAME), os.write(go, b"x")
+    if (seen := (os.waitpid(pid, 0)[1], sorted(os.listdir(out)), os.listdir(c.b + "/shot/out"))) != (0, ["1", "2"], []):
+        return f"a task's status, the mount within, and the directory beneath that are {seen}"
+    assert run("umount", out) == 0
+    return left_by_an_unmount(c) or not end(c, "mount-0", "new", "newer") and "a process outlives the unmount"
 
 
 @case(*ONE_SERVER, bug="R1660")

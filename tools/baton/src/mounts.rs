@@ -270,17 +270,6 @@ impl Table {
         self.0.iter().filter(move |it| it.device == device)
     }
 
-    /// All mounts on what lies below its root, at any depth, each before those that lie in it.
-    pub fn all_within<'a>(&'a self, outer: &'a Mount) -> Vec<&'a Mount> {
-        let mut all = Vec::from_iter(self.inside(outer).filter(|it| it.point != outer.point));
-        let mut next = 0;
-        while let Some(&mount) = all.get(next) {
-            all.extend(self.inside(mount));
-            next += 1;
-        }
-        all
-    }
-
     /// Whether it lies in a batonfs mount, or on top of one.
     pub fn hides_ours(&self, mount: &Mount) -> bool {
         let outwards = std::iter::successors(Some(mount), |it| self.get(it.parent));

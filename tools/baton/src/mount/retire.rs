@@ -14,10 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use baton_fuse::InodeProbe;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
-use rustix::io::Errno;
 use rustix::mount::{
-    MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change,
-    mount_remount, move_mount, unmount,
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
+    unmount,
 };
 
 use super::nested::{BY_DESCRIPTORS, attach, cached, clone, link_to, open};
@@ -28,27 +27,21 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// After each try that Linux refuses, the next waits twice as long, up to this.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
-/// The root of the mount that is about to be covered.
-pub struct Predecessor(OwnedFd);
-
-impl Predecessor {
-    /// Fails unless the mount with this `root` can take its place.
-    pub fn open(mountpoint: &Path, root: &OwnedFd) -> Result<Predecessor> {
-        rustix::fs::fstat(root).context("the new mount does not work")?;
-        let earlier = open(mountpoint)?;
-        let stat = cached(&earlier, StatxFlags::empty())?;
-        // The locks that Linux keeps by itself are those on directories.
-        let device = format!(" {:02x}:{:02x}:", stat.stx_dev_major, stat.stx_dev_minor);
-        let locks = fs::read_to_string("/proc/locks").unwrap_or_default();
-        let is_one = |it: &&str| it.contains(" FLOCK ") && it.contains(&device);
-        if let Some(lock) = locks.lines().find(is_one) {
-            let holder = lock.split_whitespace().nth(4).unwrap_or_default();
-            bail!(
-                "process {holder} has locked a directory, which would not hold on a new mount; try again once it has let go"
-            );
-        }
-        Ok(Predecessor(earlier))
+/// Fails unless the mount with this `root` can take the place of the one that runs there.
+pub fn check_successor(mountpoint: &Path, root: &OwnedFd) -> Result<()> {
+    rustix::fs::fstat(root).context("the new mount does not work")?;
+    let stat = cached(&open(mountpoint)?, StatxFlags::empty())?;
+    // The locks that Linux keeps by itself are those on directories.
+    let device = format!(" {:02x}:{:02x}:", stat.stx_dev_major, stat.stx_dev_minor);
+    let locks = fs::read_to_string("/proc/locks").unwrap_or_default();
+    let is_one = |it: &&str| it.contains(" FLOCK ") && it.contains(&device);
+    if let Some(lock) = locks.lines().find(is_one) {
+        let holder = lock.split_whitespace().nth(4).unwrap_or_default();
+        bail!(
+            "process {holder} has locked a directory, which would not hold on a new mount; try again once it has let go"
+        );
     }
+    Ok(())
 }
 
 /// What is known of a mount beneath ours.
@@ -56,8 +49,6 @@ impl Predecessor {
 struct Layer {
     /// A link in `/proc` that has led into it.
     user: Option<PathBuf>,
-    /// It is kept while mounts lie in it, since only a user leads there.
-    root: Option<OwnedFd>,
     refusal: Option<Refusal>,
 }
 
@@ -67,12 +58,9 @@ struct Refusal {
     wait: Duration,
 }
 
-/// Starts a thread that ends when no mount of batonfs lies beneath ours.
-pub fn start(probe: InodeProbe, predecessor: Option<Predecessor>) {
-    let first = |Predecessor(root)| {
-        Some((mount_of(&root).ok()?, Layer { root: Some(root), ..Layer::default() }))
-    };
-    let mut layers = HashMap::from_iter(predecessor.and_then(first));
+/// Starts a thread that ends when no mount beneath ours is left to unmount.
+pub fn start(probe: InodeProbe) {
+    let mut layers = HashMap::new();
     let work = move || {
         while look(&probe, &mut layers).unwrap_or(true) {
             std::thread::sleep(LOOK_EVERY);
@@ -92,52 +80,40 @@ fn look(probe: &InodeProbe, layers: &mut HashMap<u64, Layer>) -> Result<bool> {
     let below = |it| table.parent_of(it).filter(is_a_layer);
     let pile = Vec::from_iter(std::iter::successors(below(own), |it| below(it)));
     layers.retain(|id, _| pile.iter().any(|it| it.id() == *id));
-    let is_on_top = table.cover_of(own).is_none();
-    for &mount in &pile {
-        let (layer, inner) = (layers.entry(mount.id()).or_default(), table.all_within(mount));
-        let mut root = layer.root.take().filter(|_| !inner.is_empty());
-        if !is_on_top && root.is_none() {
-            continue;
-        }
+    // Linux would pass one over that has others in it, and does not say when those could go.
+    let is_bare = |mount: &Mount| table.inside(mount).all(|it| it.point() == point);
+    for &mount in pile.iter().filter(|_| table.cover_of(own).is_none()) {
+        let layer = layers.entry(mount.id()).or_default();
         if layer.refusal.is_some_and(|it| it.at.elapsed() < it.wait) {
-            layer.root = root;
             continue;
         }
-        let ids = Vec::from_iter(inner.iter().chain([&mount]).map(|it| it.id()));
-        layer.user =
-            layer.user.take().filter(|it| leads_into(it, &ids)).or_else(|| find_user(&ids));
-        if let Some(user) = &layer.user {
-            if root.is_none() && !inner.is_empty() {
-                root = root_above(user, mount, probe).ok();
-            }
-            layer.root = root.filter(|_| is_on_top);
+        let known = layer.user.take().filter(|it| leads_into(it, mount));
+        layer.user = known.or_else(|| find_user(mount));
+        if layer.user.is_some() {
             continue;
         }
-        let outcome = match &root {
-            Some(root) => strip(root, point, &inner),
-            None if !inner.is_empty() => Err(Errno::BUSY.into()),
-            None => root_of_parent(mount, &table, layers, probe)
-                .and_then(|parent| unmount_covered(mount, &table, &parent, probe)),
-        };
-        if let Err(why) = outcome {
-            tracing::debug!("the mount on device {} stays: {why:#}", mount.device());
-            let layer = layers.entry(mount.id()).or_default();
-            let wait = layer.refusal.map_or(LOOK_EVERY, |it| (it.wait * 2).min(LONGEST_WAIT));
-            (layer.refusal, layer.root) = (Some(Refusal { at: Instant::now(), wait }), root);
-        } else {
+        let outcome = root_of_parent(mount, &table, layers, probe).and_then(|parent| {
+            ensure!(is_bare(mount), "others lie in it");
+            unmount_covered(mount, &table, &parent, probe)
+        });
+        let Err(why) = outcome else {
             layers.values_mut().for_each(|it| it.refusal = None);
             break;
-        }
+        };
+        tracing::debug!("the mount on device {} stays: {why:#}", mount.device());
+        let layer = layers.entry(mount.id()).or_default();
+        let wait = layer.refusal.map_or(LOOK_EVERY, |it| (it.wait * 2).min(LONGEST_WAIT));
+        layer.refusal = Some(Refusal { at: Instant::now(), wait });
     }
-    Ok(!pile.is_empty())
+    Ok(pile.into_iter().any(is_bare))
 }
 
-fn leads_into(link: &Path, mounts: &[u64]) -> bool {
+fn leads_into(link: &Path, mount: &Mount) -> bool {
     let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID);
-    found.is_ok_and(|it| mounts.contains(&it.stx_mnt_id))
+    found.is_ok_and(|it| it.stx_mnt_id == mount.id())
 }
 
-fn find_user(mounts: &[u64]) -> Option<PathBuf> {
+fn find_user(mount: &Mount) -> Option<PathBuf> {
     let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
     let is_another = |it: &fs::DirEntry| {
         let number = it.file_name().to_str().and_then(|it| it.parse::<u32>().ok());
@@ -148,7 +124,7 @@ fn find_user(mounts: &[u64]) -> Option<PathBuf> {
         let lists = ["fd", "map_files"].map(|it| process.join(it)).into_iter().flat_map(entries);
         ["cwd", "root"].map(|it| process.join(it)).into_iter().chain(lists.map(|it| it.path()))
     });
-    links.find(|it| leads_into(it, mounts))
+    links.find(|it| leads_into(it, mount))
 }
 
 fn root_above(user: &Path, mount: &Mount, probe: &InodeProbe) -> Result<OwnedFd> {
@@ -180,24 +156,6 @@ fn root_of_parent(
         bail!("its parent is covered");
     }
     Ok(root)
-}
-
-/// Unmounts what lies in a covered mount. A user that `/proc` has not shown cannot write to what is bared.
-fn strip(root: &OwnedFd, point: &Path, inner: &[&Mount]) -> Result<()> {
-    let link = PathBuf::from(link_to(root));
-    mount_remount(
-        &link,
-        MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV,
-        "",
-    )?;
-    // Its bind mounts and containers keep theirs.
-    mount_change(&link, MountPropagationFlags::PRIVATE)?;
-    let paths = inner.iter().map(|it| it.point().strip_prefix(point).map(|it| link.join(it)));
-    let paths = paths.collect::<Result<Vec<_>, _>>()?;
-    for path in &paths {
-        _ = mount_change(path, MountPropagationFlags::PRIVATE);
-    }
-    paths.iter().rev().map(|it| Ok(unmount(it, UnmountFlags::NOFOLLOW)?)).fold(Ok(()), Result::and)
 }
 
 fn unmount_covered(mount: &Mount, table: &Table, root: &OwnedFd, probe: &InodeProbe) -> Result<()> {
