@@ -41,7 +41,8 @@ So timeouts for unchanged files would win back about 75 of the 230 requests, and
 
 ## What is left
 - If the deputy cannot run either, a late thread can still start a directory's timeout after the lease. That is the pause of W22.
-- An answer with a new mode or owner must get through, and Linux takes in every answer to a `setattr`. So on 6.13 and later, a directory's `chmod`, `chown` or `utimes` keeps the gap between 1 and 2, which is one atomic increment long. We know that from reading, and have never seen it. To close it, such a change would have to wait out the timeout.
+- An answer with a new mode or owner must get through, and Linux takes in every answer to a `setattr`. So on 6.13 and later, a directory's `chmod`, `chown` or `utimes` keeps the gap between 1 and 2, which is one atomic increment long. We know that from reading, and have never seen it. Linux's commit "fuse: check attributes staleness on fuse_iget()" made that order.
+  A fix exists, and is not built. Before the change, an errand could have the kernel take in the old attributes with no timeout, and a marked atime would show that it has. No test could tell whether that works, since nothing can stop a thread between those two steps.
 
 ## Wrong guesses
 - The old case of K24 changed the mode first. The mount then has its own thread ask, which voids the late answer, so it mostly passed. It also starved its thread by an idle priority, which still gets a share. The new cases use real-time priorities.

@@ -53,6 +53,7 @@ With kills, freezes and evictions among them, 12 tasks exited with 75 for nothin
 Its syncs would not cover the new process, its lost writes have no marks, and its readers would not borrow. None of that can be mended from outside, so the command refuses it.
 
 ## What is left
+- **A walk that keeps to one file system skips what it meets after a replacement, and succeeds (W1684).** An independent test saw `cp -ax` copy 8 of 480 files. `fuse_fillattr` takes `st_dev` from the superblock, and ignores our answer. A superblock has it from its block device, and a second mount of that device gets the first one's connection (`get_tree_bdev`). So two connections cannot show one device. To fail the `stat` instead would fail every running task, since nothing tells us which caller compares. Only passing `/dev/fuse` on would end it.
 - `EXDEV` between an old working directory and a new path, and all that Linux keeps for each inode by itself. Only passing `/dev/fuse` on would end those.
 - A lock on a directory stops a replacement, but one that is taken later through the old mount does not hold against the new one (K36).
 - An old process with mounts in it stays, with three of the machine's groups of fanotify.

@@ -67,3 +67,15 @@ But another of its threads got `EINTR` from `epoll_wait`, with no signal. The pr
 We judge that worse than a wrong offset under a debugger, and did not build it. We did not run the refusal again, which point 4 has counted.
 
 `offset_after_such_an_append_by_a_traced_thread` is expected to fail.
+
+## The running append, tried again (U7)
+Linux raises its size only after our answer, and `filemap_splice_read` ends at that size without a request. So between a write's commit and another kernel's catch-up, only the gate can stop `sendfile`. A mount hears of a write before others can see it only by a revocation, and only if it has the file's inode cached.
+The gate must therefore be shut for a file from each revocation or own write until a catch-up that leaves the inode cached. The commit "Try sending reads to the gate whenever a write could show elsewhere first" does that.
+
+| | Before | With it |
+|---|--:|--:|
+| Requests for 100 frames that are written beside reads of a texture | 1,703 | 2,202 |
+| Requests of a mount that follows 200 synced lines | 1,205 | 1,205 |
+| The two cases, beside an appender that never pauses | End in 10 s | Had not ended after 160 s |
+
+In the last row a reader waited for the mount or for a page. We did not trace that, and took the change back. So this is no proof that U7 cannot be mended. It shows that any fix sends each read beside a busy writer through the gate, and that this one does not stand that.

@@ -28,6 +28,16 @@ No number of groups ends that. Only adding a mark or changing a mask cannot be p
 | The side door | It waits for every sync, and a sync for the frozen mount. A healthy mount shuts its gate for every tailed log, on behalf of writers for which its own sync may be waiting |
 | The mount point | Opening it, marking it and changing to it all ask the mount for the root's attributes |
 
+## Why no mark can do it
+This goes by `fs/notify/mark.c`.
+
+1. `fsnotify_prepare_user_wait` takes a reference on the next mark of each kind, whichever group it belongs to.
+2. `fsnotify_put_mark` takes a mark out of its object's list only with the last reference. Until then other reads meet it, with its ignore mask.
+3. So removing an ignore mark shuts nothing while a read pins it. `FAN_MARK_FLUSH` is the one change that takes no path, and it only removes.
+4. Groups are asked by class and then by address, and there are two classes that may hold reads. Another program's group can thus precede each of ours, however many we have.
+
+A frozen mount's deputy is left with one source of a path: another process's descriptor, found in `/proc`. That search would have to end within an eighth of a read lease, and misses descriptors, so it is a guess.
+
 ## Tests
 The cases `gate_of_a_frozen_mount_stays_open_beside_a_waiting_read` and `gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read`, and `gate_stays_open_beside_a_read_that_waits_for_another_program`.
 The second at first let nobody dial a server during the cut. On an overloaded machine a shard was taken over meanwhile, the healthy writer could not reach its successor, and the case never ended. Now only the mount that is cut off cannot dial.

@@ -87,6 +87,11 @@ We thought of keeping a pid namespace alive by a thread that waits for a request
 
 **What is left to W22:** a paused machine, a deputy that is starved, traced or frozen in one of the containers above, and a mapping behind about 500 dirty or locked pages of a frozen mount. The deputy kills nobody, since a frozen mount may wake.
 
+## Kills by name, and control groups of version 1
+A side process now overwrites its command line, so `pkill -f 'baton mount'` spares it. We first used `PR_SET_MM` for that, which had no effect in our test. It also leaves the hierarchies of version 1 by which groups are killed or paused. Each has a case, which failed before.
+
+That leaves a kill that is aimed at the watchdog too, and a descriptor that has left a killed pid namespace or namespace of control groups. `zap_pid_ns_processes` kills all that is inside, and `setns` enters no outer namespace. `fuse_abort_conn` ends requests and touches no page, and a present page is used with no call into the file system. So a survivor is needed, and there can be none.
+
 ## Mappers behind an overlay (W1503)
 `/proc` shows an overlay's own device, so the watchdog missed them. An overlay's file handle ends with that of the file beneath, which has our file system's generation, and takes no request. A forced `stat` of such a file then gives `ENOTCONN` if its mount is a dead one.
 That `stat` can wait for another mount of the same file system, so direct mappers are killed first. An overlay that has a layer without file handles encodes none of ours, and is still missed.

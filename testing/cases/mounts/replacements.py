@@ -279,3 +279,13 @@ def frozen_process_of_an_aborted_mount_holds_up_the_next(c):
     assert wait_until(lambda: is_stopped(c.pid("mount-0"))) and libc.umount2(c.a.encode(), MNT_FORCE) and error_of(os.fstatvfs, busy)
     replace(c)
     return run(BATON, "run", c.a, "--", "touch", c.a + "/frame") and "a task on the next mount fails or waits"
+
+
+@case(*ONE_SERVER, bug="W1684", fails="always")
+def walk_within_one_file_system_skips_directories_after_a_replacement(c):
+    """As `cp -x` does it. Linux numbers a mount's device by its loop device, which two cannot share."""
+    os.makedirs(c.a + "/tree/shot")
+    top = os.stat(c.a + "/tree").st_dev
+    replace(c)
+    if os.stat(c.a + "/tree/shot").st_dev != top:
+        return "a walk that began before a replacement has taken a directory for another file system"
