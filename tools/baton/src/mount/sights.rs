@@ -35,7 +35,14 @@ impl Key {
 
 impl Sights {
     pub fn open(path: &Path) -> io::Result<Sights> {
-        File::options().read(true).write(true).create(true).mode(0o600).open(path).map(Sights)
+        File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(path)
+            .map(Sights)
     }
 
     fn shown_by(&self, key: &Key) -> Option<u32> {
