@@ -42,3 +42,6 @@ Reading that code showed a worse way (L1620). If the store had already gone back
 | **Store it as unconfirmed, and count it by a second swap on a state that has been vouched for** | Chosen. It is in force at once, and the command succeeds only once the keepers have the new count. Servers make that swap when the keepers return |
 
 The cases are in `keepers/revocations`.
+
+That fix brought a hang (H1603), which a case met once in seven runs. A server that had last read the revocation as unconfirmed mended an older copy with that, and the count then stayed too low for ever.
+The keepers' note now also has a digest of the revoked serials. Unconfirmed revocations are counted if they make exactly that set, so revoking the same credentials again also mends an older copy.

@@ -291,6 +291,10 @@ impl Notes {
         Some(self.ask_again_at)
     }
 
+    pub fn has_told_of(&self, stamp: Stamp) -> bool {
+        self.peers.values().any(|peer| peer.told.is_some_and(|it| it.stamp == stamp))
+    }
+
     pub fn compare(&self, seen: Seen) -> Comparison {
         let told = self.peers.values().filter_map(|peer| peer.told);
         match told.filter(|told| !seen.stamp.follows(told.stamp)).map(|told| told.look).min() {

@@ -8,7 +8,7 @@ pub struct Stamp {
     pub writer: Writer,
     /// How many swaps have made this state. An object that does not exist has none.
     pub swaps: u64,
-    /// The store has the log's records below this position.
+    /// The store has the log's records below this position. Of any other object, it is a digest of what is counted.
     pub end: u64,
     /// How many of the swaps have added or removed a keeper.
     pub keeper_changes: u64,
@@ -26,8 +26,8 @@ pub struct Writer {
 
 impl Stamp {
     /// For an object that counts its own changes, whoever makes them.
-    pub fn of_count(swaps: u64) -> Stamp {
-        Stamp { swaps, ..Stamp::default() }
+    pub fn of_count(swaps: u64, digest: u64) -> Stamp {
+        Stamp { swaps, end: digest, ..Stamp::default() }
     }
 
     /// Whether this state is `earlier`, or can have come of it by swaps.

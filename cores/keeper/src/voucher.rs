@@ -5,7 +5,7 @@
 //! ```text
 //! let look = voucher.begin_look();
 //! ... read or swap the object ...
-//! voucher.looked(look, its_count);      // zero if it is missing
+//! voucher.looked(look, Stamp::of_count(count, digest));      // a missing one counts zero
 //! ... poll, and pass messages, until the verdict is not Waiting ...
 //! ```
 //!
@@ -85,14 +85,18 @@ impl Voucher {
         self.notes.wants_a_look()
     }
 
-    pub fn looked(&mut self, look: Look, count: u64) {
-        let stamp = Stamp::of_count(count);
-        if self.highest.is_none_or(|it| it.stamp.swaps < count) {
+    pub fn looked(&mut self, look: Look, stamp: Stamp) {
+        if self.highest.is_none_or(|it| it.stamp.swaps < stamp.swaps) {
             self.highest = Some(Seen { stamp, look: self.looks });
         }
         if self.seen.is_none_or(|it| it.look < look) {
             self.seen = Some(Seen { stamp, look });
         }
+    }
+
+    /// Whether the object has once had this very state, by a keeper's note. Putting that back hides no loss.
+    pub fn has_heard_of(&self, stamp: Stamp) -> bool {
+        self.notes.has_told_of(stamp)
     }
 
     pub fn heard(&mut self, now: Tick, from: &KeeperName, message: FromKeeper) {

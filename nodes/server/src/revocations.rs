@@ -13,13 +13,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use baton_keeper::KeeperName;
 use baton_keeper::voucher::{Verdict, Voucher};
+use baton_keeper::{KeeperName, Stamp};
 use baton_net::clock;
 use baton_net::problems::{Kind, Problems};
 use baton_net::security::{Admission, Authority, Credential};
+use baton_protocol::codec::encode;
 use baton_protocol::{Identity, Tick};
 use baton_store::{Condition, Store, StoreError, Version};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keeper_links::{KeeperLinks, News};
 use crate::{FileSystem, Guarded, Roster, credentials, objects};
@@ -30,7 +32,7 @@ const REVIEW: Duration = Duration::from_secs(2);
 const CONFIRMING: Duration = Duration::from_secs(5);
 const REVOCATIONS: &str = "the revocations";
 const WENT_BACK: &str = "it is an older copy, which lacks revocations that the keepers know of. Put the \
-    newest back or, to issue all credentials anew, run `baton adopt`";
+    newest back, revoke the same credentials again or, to issue all credentials anew, run `baton adopt`";
 
 struct Vouching {
     links: KeeperLinks,
@@ -46,13 +48,19 @@ struct Finding {
     authority: Authority,
     version: Version,
     verdict: Verdict,
+    /// Its unconfirmed revocations rest on a state that has been vouched for, or are just those that the store has lost.
+    may_confirm: bool,
+}
+
+fn stamp_of(revoked: &BTreeSet<u64>) -> Stamp {
+    Stamp::of_count(revoked.len() as u64, xxh3_64(&encode(revoked)))
 }
 
 impl Finding {
-    /// Has the unconfirmed revocations counted, if they rest on a state that has been vouched for.
+    /// Has the unconfirmed revocations counted, if it may.
     /// Returns whether there were such. Only another look tells what has come of it.
     async fn confirm(&self, store: &dyn Store) -> Result<bool, StoreError> {
-        if self.verdict != Verdict::Vouched || self.authority.unconfirmed.is_empty() {
+        if !self.may_confirm || self.authority.unconfirmed.is_empty() {
             return Ok(false);
         }
         let mut confirmed = self.authority.clone();
@@ -76,14 +84,16 @@ impl Vouching {
     async fn look(&mut self, store: &dyn Store) -> anyhow::Result<Finding> {
         let look = self.logs.begin_look();
         let roster = Roster::read(store).await?;
-        self.logs.looked(look, roster.shards().count() as u64);
+        self.logs.looked(look, Stamp::of_count(roster.shards().count() as u64, 0));
         self.follow(&roster);
         let look = self.voucher.begin_look();
         let (authority, version) = credentials::read_with_version(store).await?;
-        self.voucher.looked(look, authority.confirmed().len() as u64);
+        self.voucher.looked(look, stamp_of(&authority.confirmed()));
         let verdict = self.await_verdict(clock::tick() + REVIEW).await;
         self.is_vouched = verdict == Verdict::Vouched;
-        Ok(Finding { authority, version, verdict })
+        let may_confirm =
+            self.is_vouched || self.voucher.has_heard_of(stamp_of(&authority.revoked()));
+        Ok(Finding { authority, version, verdict, may_confirm })
     }
 
     /// The keepers that vouch change by one at a time, and only once they have vouched. A keeper leaves the roster
@@ -307,6 +317,7 @@ async fn await_confirmation(
             Verdict::LookAgain => {}
             Verdict::Waiting(doubt) => ensure!(!is_late, "{doubt}"),
             Verdict::OtherFileSystem => bail!("the keepers keep another file system"),
+            Verdict::WentBack if finding.confirm(store).await? => {}
             Verdict::WentBack => bail!("the store's {} is damaged: {WENT_BACK}", credentials::KEY),
         }
     }

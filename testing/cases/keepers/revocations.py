@@ -37,8 +37,7 @@ def revocation_that_no_keeper_has_noted(c):
         return "a revocation that awaits the keepers is not in force"
     assert revoke(c, "stolen")[0]
     stop_servers(c), put(c.dir + "/store/authority+", older)
-    is_confirmed, words = revoke(c, "stolen")
-    assert not is_confirmed and "lacks revocations" in words, words
+    assert revoke(c, "stolen")[0] and c.baton("up", c.dir) == 0, "revoking the same again does not mend an older copy"
 
 
 @case(*ONE, bug="S10")

@@ -245,8 +245,7 @@ def authority_put_back_under_running_servers(c):
         if get(store + "/authority+") == older:
             time.sleep(0.1)
     assert c.baton("down", c.dir) == 0
-    # Keepers refuse an authority that a server has mended from before the revocation was confirmed.
-    assert up(c) or c.times_logged("server-*", "lacks revocations that the keepers know of")
+    assert up(c)
     if (thief := mount(c, "thief", servers(c)[0], "--credential", file)) and within(15, put, thief + "/planted", b"x") is None:
         return "once the servers have been restarted, a credential that had been revoked can write again"
 

@@ -1,5 +1,6 @@
 //! Vouching for an object that is no log.
 
+use baton_keeper::Stamp;
 use baton_keeper::ToKeeper;
 use baton_keeper::voucher::{Verdict, Voucher};
 
@@ -14,7 +15,7 @@ pub fn judge(world: &mut World, voucher: &mut Voucher, count: u64) -> Verdict {
     for round in 0..9 {
         if round % 3 == 0 {
             let look = voucher.begin_look();
-            voucher.looked(look, count);
+            voucher.looked(look, Stamp::of_count(count, 0));
         }
         world.run(200);
         voucher.poll(world.now);
