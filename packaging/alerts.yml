@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: "The mirror of /{{ $labels.volume }} is {{ $value | humanizeDuration }} old. Its log says why."
 
+      - alert: BatonMirrorFails
+        expr: baton_mirror_failing == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror of /{{ $labels.volume }} fails, or lacks some files. Its log says why."
+
       - alert: BatonShardNotServing
         expr: max by (shard) (baton_shard_serving) == 0
         for: 10s

@@ -71,13 +71,18 @@ impl Client {
     }
 
     /// The bytes of these extents of a snapshot's file, one after the other and checked against their hashes.
-    pub async fn read_past_extents(&self, file: Id, extents: &[Extent]) -> Result<Vec<Bytes>> {
+    /// `None` if a block is damaged or missing, as it also is once the snapshot has been deleted.
+    pub async fn read_past_extents(
+        &self,
+        file: Id,
+        extents: &[Extent],
+    ) -> Result<Option<Vec<Bytes>>> {
         let driver = self.driver();
         let pieces = extents.iter().flat_map(|it| claim(driver, file, it.offset..it.end(), [it]));
-        gather(pieces.collect()).await.map_err(|fault| match fault {
-            Fault::Failed(error) => error,
-            // Deleting the snapshot does that too, so it is not reported as damage.
-            Fault::Missing(block) => Error::Store(format!("it lacks {}", block.key(file))),
-        })
+        match gather(pieces.collect()).await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(Fault::Missing(_) | Fault::Failed(Error::Damaged { .. })) => Ok(None),
+            Err(Fault::Failed(error)) => Err(error),
+        }
     }
 }

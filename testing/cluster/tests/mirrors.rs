@@ -243,6 +243,47 @@ fn a_mirror_frees_what_it_drops_and_does_without_a_snapshot_that_has_gone() {
 }
 
 #[test]
+fn h1605_a_lost_block_costs_only_its_own_file_and_only_until_it_is_mended() {
+    let studio = Studio::on(Cluster::builder().servers(1).mounts(1).start());
+    let cluster = &studio.cluster;
+    studio.run("echo good >lost; echo good >removed");
+    let good = studio.take("good");
+    studio.mirror(&[]);
+    cluster.baton(&["snapshot", "delete", "moana@good"]);
+    studio.run("for it in lost removed; do head -c 300K /dev/urandom >$it; sync $it; done; echo new >sound");
+    let folders = fs::read_dir(cluster.dir().join("store/data")).unwrap().flatten();
+    let objects = folders.filter_map(|it| fs::read_dir(it.path()).ok()).flatten().flatten();
+    let blocks = objects.filter(|it| it.metadata().is_ok_and(|it| it.len() > 300 << 10));
+    let blocks = Vec::from_iter(blocks.map(|it| (it.path(), fs::read(it.path()).unwrap())));
+    fs::remove_file(&blocks[0].0).unwrap();
+    fs::write(&blocks[1].0, vec![0; blocks[1].1.len()]).unwrap();
+
+    let fails = |arguments: &[&str], why: &str| {
+        let output = cluster.command(arguments).output().unwrap();
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(why),
+            "{output:?}"
+        );
+    };
+    fails(&["mirror", "moana", &studio.vault], "all but 2 files");
+    studio.run("rm removed");
+    fails(&["mirror", "moana", &studio.vault, "--keep", "daily=1"], "all but 1 file");
+    fails(&["restore", &studio.vault, "/part"], "had lost some of its bytes");
+    assert_eq!(fs::read(cluster.mount(0).join("part/sound")).unwrap(), b"new\n");
+    assert!(!cluster.mount(0).join("part/lost").exists());
+    assert_eq!(studio.restored(cluster, "@good"), good);
+
+    for (path, block) in blocks {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, block).unwrap();
+    }
+    let mended = studio.mirror(&[]);
+    assert_eq!([&mended["incremental"], &mended["kept"]], [&json!(true), &json!(1)]);
+    assert_eq!(studio.restored(cluster, ""), describe(&studio.top()));
+    studio.assert_that_nothing_is_missing_or_left_over();
+}
+
+#[test]
 fn a_place_that_is_not_its_own_is_refused_and_left_as_it_is() {
     let studio = Studio::on(Cluster::builder().servers(1).mounts(1).start());
     let (cluster, vault) = (&studio.cluster, &*studio.vault);

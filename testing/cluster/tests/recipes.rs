@@ -297,12 +297,17 @@ fn a_backup_and_its_restore_give_the_same_tree() {
     );
     run(
         &cluster,
-        "cd $other/moana; echo old >c; setfacl -m u:7:r b; baton snapshot create moana@monday",
+        "cd $other/moana; mkdir -p now/a/b v2 old/in; echo 1 >now/f; echo 2 >v2/f; echo 3 >e; ln e old/in/e; echo old >c; setfacl -m u:7:r b; baton snapshot create moana@monday",
     );
-    run(&cluster, &format!("{mirror} rsync -aHAX /film/moana/.snapshot/monday/ vault/tree"));
     run(
         &cluster,
-        "cd $other/moana; rm c; ln -s b d; echo >>b; baton snapshot create moana@tuesday",
+        &format!(
+            "{mirror} rsync -aHAX --modify-window=-1 /film/moana/.snapshot/monday/ vault/tree"
+        ),
+    );
+    run(
+        &cluster,
+        "cd $other/moana; rm -r c now; ln -s v2 now; mv old new; ln -s b d; echo >>b; baton snapshot create moana@tuesday",
     );
     run(&cluster, &(mirror + &restore));
     assert_eq!(

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use baton_client::{Client, RealHost};
 use baton_fuse::Identity;
-use baton_mirror::{Mirror, Options, Progress, Source, Taken, Vault};
+use baton_mirror::{Lost, Mirror, Options, Progress, Source, Taken, Vault};
 use baton_net::problems::Problem;
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::snapshot::Schedule;
@@ -96,6 +96,8 @@ struct Report {
     incremental: bool,
     /// Files and directories that were new, changed or removed.
     changed: u64,
+    /// How many files of the newest it lacks, because the volume has lost their bytes. At most 256 are counted.
+    lost_files: usize,
     bytes_written: u64,
     objects_deleted: u64,
     seconds: f64,
@@ -144,14 +146,14 @@ pub async fn run(args: Args) -> Result<()> {
         let failure = match once(&args, &dialer, &source, &status).await {
             // It has never had the mirror, so it was probably given the wrong one.
             Err(error) if status.progress.lock().head.lock().is_none() => return Err(error),
-            outcome => outcome.err().map(|it| format!("{it:#}")),
+            outcome => outcome.err(),
         };
-        failure.iter().for_each(|it| tracing::error!("{it}"));
-        let next = match failure {
-            Some(_) => tokio::time::Instant::now() + every.min(RETRY),
-            None => began + every,
+        failure.iter().for_each(|it| tracing::error!("{it:#}"));
+        let next = match failure.as_ref().is_some_and(|it| !it.is::<Incomplete>()) {
+            true => tokio::time::Instant::now() + every.min(RETRY),
+            false => began + every,
         };
-        *status.failure.lock() = failure;
+        *status.failure.lock() = failure.map(|it| format!("{it:#}"));
         tokio::time::sleep_until(next).await;
     }
 }
@@ -198,6 +200,7 @@ async fn once(args: &Args, dialer: &Dialer, source: &Source, status: &Status) ->
         resumed: done.has_resumed,
         incremental: !done.has_read_all,
         changed: mirror.progress.inodes.load(Relaxed),
+        lost_files: head.lost().map_or(0, |it| it.files.len()),
         bytes_written: mirror.vault.bytes_written.load(Relaxed),
         objects_deleted: mirror.vault.objects_deleted.load(Relaxed),
         seconds: began.elapsed().as_secs_f64(),
@@ -222,7 +225,27 @@ async fn once(args: &Args, dialer: &Dialer, source: &Source, status: &Status) ->
     for it in done.copied.iter().filter(|it| it.unflushed > 0) {
         tracing::warn!("in @{}, {}", it.name, snapshot::note(it.unflushed));
     }
-    Ok(())
+    head.lost().map_or(Ok(()), |lost| bail!(Incomplete(lost_files(lost))))
+}
+
+/// The run has done all that it can.
+#[derive(Debug)]
+struct Incomplete(String);
+
+impl std::fmt::Display for Incomplete {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            f,
+            "the mirror has all but {}, whose blocks the volume's own store has lost or damaged, and drops no snapshot \
+             until it has all; `baton fsck --deep` names them, so have the store repair them, or replace them",
+            self.0
+        )
+    }
+}
+
+pub fn lost_files(lost: &Lost) -> String {
+    let files = count(lost.files.len() as u64, "file", "files");
+    if lost.has_more { format!("over {files}") } else { files }
 }
 
 fn seconds_since(at: Timestamp) -> f64 {

@@ -1,11 +1,13 @@
 //! Turns the portions of a walk into one batch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::Result;
 use baton_client::Client;
+use baton_protocol::Id;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
@@ -33,6 +35,25 @@ pub struct Copier {
     memory: Arc<Semaphore>,
 }
 
+#[derive(Default)]
+pub struct Filled {
+    pub updates: Updates,
+    /// The files of which the source could not give some bytes. It cannot either once the snapshot has been deleted.
+    pub unread: BTreeSet<Id>,
+}
+
+struct Copied {
+    item: Item,
+    unread: Option<Id>,
+}
+
+impl Filled {
+    fn add(&mut self, Copied { item, unread }: Copied) {
+        self.updates.puts.push(item);
+        self.unread.extend(unread);
+    }
+}
+
 impl Copier {
     pub fn new(
         client: Client,
@@ -53,8 +74,8 @@ impl Copier {
         batch: &Arc<Batch>,
         root: Option<Link>,
         until: Instant,
-    ) -> Result<Updates> {
-        let (mut updates, mut bytes, mut copies) = (Updates::default(), 0, JoinSet::new());
+    ) -> Result<Filled> {
+        let (mut filled, mut bytes, mut copies) = (Filled::default(), 0, JoinSet::new());
         while let Some(portion) = match self.held.take() {
             None => self.portions.recv().await,
             held => held,
@@ -65,8 +86,8 @@ impl Copier {
             }
             bytes += portion.bytes();
             self.progress.inodes.fetch_add(portion.inodes, Relaxed);
-            updates.puts.extend(portion.updates.puts);
-            updates.cleared.extend(portion.updates.cleared);
+            filled.updates.puts.extend(portion.updates.puts);
+            filled.updates.cleared.extend(portion.updates.cleared);
             if let Some(window) = portion.window {
                 let len = window.extents.iter().map(|it| it.len as usize).sum::<usize>();
                 let room =
@@ -79,13 +100,13 @@ impl Copier {
                 });
             }
             while let Some(copied) = copies.try_join_next() {
-                updates.puts.push(copied??);
+                filled.add(copied??);
             }
         }
         while let Some(copied) = copies.join_next().await {
-            updates.puts.push(copied??);
+            filled.add(copied??);
         }
-        Ok(updates)
+        Ok(filled)
     }
 }
 
@@ -95,14 +116,17 @@ async fn copy(
     root: Option<Link>,
     Window { key, file, extents }: Window,
     progress: &Progress,
-) -> Result<Item> {
+) -> Result<Copied> {
     let old = Tree { vault: &batch.vault, root }.get(key.clone()).await?;
     let draft = Draft::new(&extents, old.as_ref())?;
     if draft.wanted.is_empty() {
-        return Ok(draft.finish(key, None));
+        return Ok(Copied { item: draft.finish(key, None), unread: None });
     }
-    let bytes = client.read_past_extents(file, &draft.wanted).await?.concat();
+    let Some(bytes) = client.read_past_extents(file, &draft.wanted).await?.map(|it| it.concat())
+    else {
+        return Ok(Copied { item: draft.finish_without(key), unread: Some(file) });
+    };
     let (len, link) = (bytes.len() as u64, batch.write(bytes.into()).await?);
     progress.file_bytes.fetch_add(len, Relaxed);
-    Ok(draft.finish(key, Some(link)))
+    Ok(Copied { item: draft.finish(key, Some(link)), unread: None })
 }

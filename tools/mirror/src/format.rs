@@ -1,6 +1,8 @@
 //! What a mirror stores. Later releases must read all of it, so a struct here never changes and an enum only gains
 //! variants. Anything else takes a new [`VERSION`]. `docs/format.md` describes it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::codec::{decode, decode_stored, encode, encode_onto};
 use baton_protocol::snapshot::{Era, Schedule, Snapshot};
@@ -68,6 +70,26 @@ pub struct Kept {
     pub root: Link,
     /// None of its objects is of a later one, and all that the next snapshot adds are.
     pub batch: u64,
+    pub lost: Lost,
+}
+
+/// The files of which the source had lost or damaged some bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    pub files: BTreeSet<Id>,
+    /// There were too many to list.
+    pub has_more: bool,
+}
+
+impl Lost {
+    const LISTED_MAX: usize = 256;
+
+    pub fn add(&mut self, file: Id) {
+        if self.files.len() < Lost::LISTED_MAX {
+            self.files.insert(file);
+        }
+        self.has_more |= !self.files.contains(&file);
+    }
 }
 
 /// A tree that has this snapshot's keys before `next`.
@@ -78,6 +100,7 @@ pub struct Unfinished {
     pub is_incremental: bool,
     pub root: Option<Link>,
     pub next: Position,
+    pub lost: Lost,
 }
 
 /// Where a walk of the source goes on.
@@ -162,6 +185,10 @@ pub enum Content {
         at: u32,
         len: u32,
         origin: Origin,
+    },
+    /// The source could not give them.
+    Lost {
+        len: u32,
     },
 }
 

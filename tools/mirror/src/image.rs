@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::changes::Named;
 use baton_protocol::stored::Value;
 use baton_protocol::{Entry, Id, Inode, Name, NameHash, WINDOW};
@@ -74,6 +74,11 @@ impl Image {
         for piece in item.pieces()? {
             let bytes = match piece.content {
                 Content::Here(bytes) => bytes,
+                Content::Lost { .. } => {
+                    bail!(
+                        "the volume had lost some of its bytes when it was mirrored; try an older snapshot"
+                    )
+                }
                 Content::Linked { link, at, len, .. } => {
                     let part = at as usize..at as usize + len as usize;
                     let object = objects.get(link as usize).filter(|it| part.end <= it.len());

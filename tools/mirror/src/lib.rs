@@ -28,7 +28,7 @@ mod verify;
 mod walk;
 mod window;
 
-pub use format::{Head, Kept, Source, Taken};
+pub use format::{Head, Kept, Lost, Source, Taken};
 pub use image::{Image, Stretch};
 pub use run::{Mirror, Options, Progress, Report, Superseded};
 pub use vault::Vault;

@@ -6,7 +6,7 @@
 use baton_protocol::Name;
 use baton_protocol::snapshot::{Era, Schedule};
 
-use crate::format::{Garbage, Head, Kept, Link, Position, Taken, Unfinished};
+use crate::format::{Garbage, Head, Kept, Link, Lost, Position, Taken, Unfinished};
 
 const OWN_PREFIX: &str = "mirror-";
 
@@ -45,6 +45,11 @@ impl Head {
     /// The era of the newest kept snapshot, if the source still has that. Only then can it tell what has changed.
     pub fn base(&self, source: &[Taken]) -> Option<Era> {
         self.snapshots.last().filter(|it| source.contains(&it.taken)).map(|it| it.taken.era)
+    }
+
+    /// What the newest kept snapshot lacks, if anything.
+    pub fn lost(&self) -> Option<&Lost> {
+        self.snapshots.last().map(|it| &it.lost).filter(|it| !it.files.is_empty())
     }
 
     /// The snapshots that follow the newest kept one, but for those of other mirrors.
@@ -86,7 +91,10 @@ impl Head {
         let all = Vec::from_iter(self.snapshots.iter().map(|it| &it.taken).chain(newer.clone()));
         let kept = are_kept(&all, &self.keep, source).split_off(self.snapshots.len());
         let wanted = newer.into_iter().zip(kept).filter_map(|(it, kept)| kept.then_some(it));
-        let (wanted, is_incremental) = (Vec::from_iter(wanted), self.base(source).is_some());
+        // Only a whole copy tries again what is lost and not listed.
+        let is_incremental =
+            self.base(source).is_some() && self.lost().is_none_or(|it| !it.has_more);
+        let wanted = Vec::from_iter(wanted);
         // A whole copy has just outlasted one snapshot of the schedule, and would outlast the next.
         let is_slow = self.unfinished.is_some() && !is_incremental;
         let lasting = wanted.iter().find(|it| !it.is_scheduled).or(wanted.last());
@@ -97,7 +105,13 @@ impl Head {
         let newest = self.snapshots.last().map(|it| it.root);
         let root = self.unfinished.as_ref().map_or(newest, |it| it.root);
         let next = Position::Directory { home: self.source.volume };
-        self.unfinished = Some(Unfinished { taken: taken.clone(), is_incremental, root, next });
+        self.unfinished = Some(Unfinished {
+            taken: taken.clone(),
+            is_incremental,
+            root,
+            next,
+            lost: Lost::default(),
+        });
         true
     }
 
@@ -117,7 +131,12 @@ impl Head {
         let old = self.supersede_unfinished(Some(root)).expect("something was being copied");
         match next {
             Some(next) => self.unfinished = Some(Unfinished { root: Some(root), next, ..old }),
-            None => self.snapshots.push(Kept { taken: old.taken, root, batch: self.batch }),
+            None => self.snapshots.push(Kept {
+                taken: old.taken,
+                root,
+                batch: self.batch,
+                lost: old.lost,
+            }),
         }
         self.batch += 1;
     }
@@ -128,8 +147,12 @@ impl Head {
         self.batch += 1;
     }
 
-    /// Returns those that the schedule has dropped.
+    /// Returns those that the schedule has dropped. While the newest lacks a file, an older one may have its last
+    /// good version, so all stay.
     pub fn expire(&mut self, source: &[Taken]) -> Vec<Taken> {
+        if self.lost().is_some() {
+            return Vec::new();
+        }
         let all = Vec::from_iter(self.snapshots.iter().map(|it| &it.taken));
         let (mut at, mut expired) = (0, Vec::new());
         for is_kept in are_kept(&all, &self.keep, source) {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::copy::Copier;
+use crate::copy::{Copier, Filled};
 use crate::format::{Garbage, Head, Source, Taken};
 use crate::tree::Tree;
 use crate::vault::{Batch, Vault};
@@ -178,7 +178,6 @@ impl Run<'_> {
             taken.context("cannot take a snapshot")?;
         }
         self.catch_up().await?;
-        self.expire().await?;
         if options.takes_snapshots {
             for spent in self.head.spent(&self.mirror.snapshots().await?) {
                 match client.delete_snapshot(options.source.volume, spent.name.clone()).await {
@@ -210,7 +209,7 @@ impl Run<'_> {
             let left = self.mirror.snapshots().await?;
             source.retain(|it| left.contains(it));
             match outcome {
-                Ok(()) => {}
+                Ok(()) => self.expire().await?,
                 Err(error) if error.is::<Error>() && !self.head.can_go_on(&source) => {
                     self.head.claim(fastrand::u64(..));
                     self.swap().await?;
@@ -233,8 +232,9 @@ impl Run<'_> {
         let unfinished = self.head.unfinished.clone().expect("one was chosen");
         let newest = self.head.snapshots.last().filter(|_| unfinished.is_incremental);
         let base = newest.zip(self.head.base(source)).map(|(it, era)| Base { era, root: it.root });
-        let walk =
-            Walk { client: client.clone(), vault: vault.clone(), era: unfinished.taken.era, base };
+        let lost = Vec::from_iter(newest.into_iter().flat_map(|it| &it.lost.files).copied());
+        let era = unfinished.taken.era;
+        let walk = Walk { client: client.clone(), vault: vault.clone(), era, base, lost };
         let ((sender, portions), mut walking) = (mpsc::channel(PORTIONS_QUEUED), JoinSet::new());
         walking.spawn(walk.run(unfinished.next, sender));
         let mut copier = Copier::new(client.clone(), progress.clone(), portions);
@@ -242,7 +242,11 @@ impl Run<'_> {
         while let Some(so_far) = self.head.unfinished.clone() {
             let batch = Batch::new(vault.clone(), self.head.batch);
             self.unnamed = Some(batch.number);
-            let mut updates = copier.fill(&batch, so_far.root, Instant::now() + time).await?;
+            let Filled { mut updates, unread } =
+                copier.fill(&batch, so_far.root, Instant::now() + time).await?;
+            if !unread.is_empty() && !self.mirror.snapshots().await?.contains(&so_far.taken) {
+                bail!(Error::Refused(Refusal::Stale));
+            }
             let next = copier.next();
             if next.is_none() {
                 walking.join_next().await.expect("it was spawned")??;
@@ -252,6 +256,8 @@ impl Run<'_> {
             }
             let root = Tree { vault, root: so_far.root }.updated(&batch, updates).await?;
             ensure!(!self.is_superseded().await?, Superseded);
+            let lost = &mut self.head.unfinished.as_mut().expect("it is still being copied").lost;
+            unread.into_iter().for_each(|file| lost.add(file));
             self.head.advance(root, next);
             self.swap().await?;
             self.collect().await?;

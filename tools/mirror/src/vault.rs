@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -151,7 +151,12 @@ impl Batch {
         if let Err(error) = vault.execute(put).await {
             // So no more numbers are left out than there are lanes.
             lane.forget();
-            return Err(error).context("cannot write to the mirror");
+            return Err(match error {
+                StoreError::Full => {
+                    anyhow!("its store is full; give that room, or --keep fewer snapshots")
+                }
+                error => anyhow!("cannot write to its store: {error}"),
+            });
         }
         drop(lane);
         vault.bytes_written.fetch_add(body.len() as u64, Relaxed);

@@ -35,6 +35,8 @@ pub struct Walk {
     pub era: Era,
     /// The snapshot to compare with, and its tree.
     pub base: Option<Base>,
+    /// The files that the base lacks some bytes of. The source may have mended them.
+    pub lost: Vec<Id>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +95,12 @@ impl Walk {
         let walk = Arc::new(self);
         let mut unread =
             BTreeMap::from_iter(from.with_the_rest().into_iter().map(|it| (it.key(), it)));
+        for &file in &walk.lost {
+            let again = Position::Window { file, number: 0 };
+            if again.key() >= from.key() && walk.has_the_same_data(file).await? {
+                unread.insert(again.key(), again);
+            }
+        }
         let (mut ready, mut ready_bytes) = (BTreeMap::<Bytes, Portion>::new(), 0);
         let (mut asked, mut requests) = (BTreeSet::new(), JoinSet::new());
         loop {
@@ -129,6 +137,14 @@ impl Walk {
                 assert!(other.is_none(), "two portions begin at one key");
             }
         }
+    }
+
+    /// Any other file is met among the changes.
+    async fn has_the_same_data(&self, file: Id) -> Result<bool> {
+        let (from, since) = (Place::File(file.serial()), self.base.map(|it| it.era));
+        let question = Question { since, from, until: Place::FIRST_CHILD, with_layouts: false };
+        let changed = self.client.changes(file.home(), self.era, question).await?.files;
+        Ok(changed.iter().all(|it| it.id != file || !it.may_have_other_data()))
     }
 
     async fn read(&self, position: Position) -> Result<Found> {

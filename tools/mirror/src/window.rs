@@ -97,6 +97,22 @@ impl Draft {
         Ok(draft)
     }
 
+    /// For when the source cannot give the wanted bytes.
+    pub fn finish_without(mut self, key: Bytes) -> Item {
+        let new = self.links.iter().position(Option::is_none).expect("some bytes were wanted");
+        self.links.remove(new);
+        for Piece { content, .. } in &mut self.pieces {
+            match content {
+                Content::Linked { link, len, .. } if *link as usize == new => {
+                    *content = Content::Lost { len: *len }
+                }
+                Content::Linked { link, .. } => *link -= u32::from(*link as usize > new),
+                _ => {}
+            }
+        }
+        self.finish(key, None)
+    }
+
     /// There must be a new object if any bytes were wanted.
     pub fn finish(self, key: Bytes, new: Option<Link>) -> Item {
         let links = self.links.into_iter().map(|it| it.or(new).expect("its bytes were wanted"));

@@ -16,6 +16,7 @@ tests:
       - {series: 'baton_volume_schedule_failing{volume="many"}', values: 0x30 1x30}
       - {series: 'baton_mirror_age_seconds{volume="many"}', values: 10700x30 10900x30}
       - {series: 'baton_mirror_interval_seconds{volume="many"}', values: 3600x30 3600x30}
+      - {series: 'baton_mirror_failing{volume="many"}', values: 0x30 1x30}
       - {series: 'baton_shard_serving{shard="0"}', values: 1x30 0x30}
       - {series: 'baton_server_shards', values: 1x30 2x30}
       - {series: 'baton_shard_blind_fences{shard="0",instance="dead"}', values: 1x30 _x30}
@@ -51,6 +52,7 @@ tests:
           - {labels: '{alertname="BatonVolumeNearItsQuota"}', value: 2}
           - {labels: '{alertname="BatonSnapshotsFailing"}', value: 1}
           - {labels: '{alertname="BatonMirrorIsOld"}', value: 1}
+          - {labels: '{alertname="BatonMirrorFails"}', value: 1}
           - {labels: '{alertname="BatonShardNotServing"}', value: 1}
           - {labels: '{alertname="BatonServerStandsIn"}', value: 1}
           - {labels: '{alertname="BatonBlindTakeover"}', value: 1}

@@ -20,7 +20,7 @@ use super::import::source::{Attrs, Data, Directory, Item, Listing, Version};
 use super::import::{self, Copying, Source};
 use super::place::Place;
 use crate::output::{self, Output, bytes, count, table, time};
-use crate::{schedule, snapshot};
+use crate::{mirror, schedule, snapshot};
 
 /// So many names are put into the order of their inodes, so that a huge directory does not read a leaf for each.
 const LISTED_AT_ONCE: usize = 1 << 16;
@@ -117,17 +117,29 @@ pub async fn run(args: Args) -> Result<()> {
     outcome
 }
 
+fn lack(Kept { taken, lost, .. }: &Kept) -> Option<String> {
+    let files = (!lost.files.is_empty()).then(|| mirror::lost_files(lost))?;
+    Some(format!("@{} lacks {files} that the volume had lost.", taken.name))
+}
+
 fn list(head: &Head, output: &Output) {
-    let all = || head.snapshots.iter().map(|it| &it.taken);
-    let snapshots =
-        all().map(|it| json!({ "name": it.name, "taken": time(it.at), "unflushed": it.unflushed }));
+    let snapshots = head.snapshots.iter().map(|Kept { taken: it, lost, .. }| {
+        let (taken, lost) = (time(it.at), lost.files.len());
+        json!({ "name": it.name, "taken": taken, "unflushed": it.unflushed, "lost_files": lost })
+    });
     let keep = if head.keep.0.is_empty() { "all".into() } else { schedule::show(&head.keep) };
     let unfinished = head.unfinished.as_ref().map(|it| &it.taken.name);
     let (volume, snapshots) = (&head.source.name, Vec::from_iter(snapshots));
     let report =
         json!({ "volume": volume, "snapshots": snapshots, "keep": keep, "unfinished": unfinished });
     output.print(&report, || {
-        let rows = all().map(|it| [it.name.to_string(), time(it.at), snapshot::note(it.unflushed)]);
+        let rows = head.snapshots.iter().map(|kept @ Kept { taken: it, .. }| {
+            [
+                it.name.to_string(),
+                time(it.at),
+                lack(kept).unwrap_or_else(|| snapshot::note(it.unflushed)),
+            ]
+        });
         let unfinished = unfinished.map(|it| format!(" Its copy of {it} is not finished."));
         let listed = table(["SNAPSHOT", "TAKEN", ""], rows);
         format!("{listed}It mirrors /{volume}, and keeps {keep}.{}", unfinished.unwrap_or_default())
@@ -149,7 +161,8 @@ async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()
     bar.finish_and_clear();
     outcome?;
     let (objects, broken) = (found.objects.into_inner(), found.broken.into_inner());
-    let (faults, read) = (found.faults.into_inner(), vault.bytes_read.load(Relaxed));
+    let (mut faults, read) = (found.faults.into_inner(), vault.bytes_read.load(Relaxed));
+    faults.extend(snapshots.iter().filter_map(lack));
     let report = json!({
         "sound": broken == 0, "snapshots": snapshots.len(), "objects": objects, "bytes": read,
         "broken": broken, "faults": faults,
@@ -161,7 +174,7 @@ async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()
             count(snapshots.len() as u64, "snapshot", "snapshots"),
             count(objects, "object", "objects"),
             bytes(read),
-            if broken == 0 { " All is sound." } else { "" }
+            if broken == 0 { " Each is as it was written." } else { "" }
         )
     });
     ensure!(

@@ -31,6 +31,9 @@ pub struct Comparison {
     strays: Mutex<FxHashMap<Id, u32>>,
     /// How many such names of each file have been reported as new.
     new_names: Mutex<FxHashMap<Id, u32>>,
+    /// For each file under a new path, how many of its names are not. A copying program that is not given them all
+    /// would part them.
+    moved_links: Mutex<FxHashMap<Id, u32>>,
 }
 
 /// Files that both snapshots have and that have changed, with how many of their names are yet to be found.
@@ -83,6 +86,15 @@ impl Work for Comparison {
                         None => None,
                     };
                     self.count_new_name(side, dir, entry);
+                    if side == Side::Newer
+                        && !entry.id.is_directory()
+                        && self.printer.is_for_copying()
+                    {
+                        let names = self.pair.link_count(entry.id).await?;
+                        if names > 1 {
+                            *self.moved_links.lock().entry(entry.id).or_insert(names) -= 1;
+                        }
+                    }
                     jobs.extend(self.report(side, joined(&path, &name), entry, twin)?);
                 }
                 Ok(jobs)
@@ -93,7 +105,9 @@ impl Work for Comparison {
                 for named @ Named { entry: Entry { id, .. }, .. } in names {
                     if id.is_directory() {
                         jobs.push(Job::Search { dir: id, from: Place::FIRST_NAME });
-                    } else if id.home() != dir && self.strays.lock().contains_key(&id) {
+                    } else if id.home() != dir && self.strays.lock().contains_key(&id)
+                        || self.moved_links.lock().contains_key(&id)
+                    {
                         self.report_if_old(dir, &named).await?;
                     }
                 }
@@ -109,7 +123,8 @@ impl Work for Comparison {
 
 impl Comparison {
     pub fn new(pair: Pair, printer: Printer) -> Comparison {
-        Comparison { pair, printer, strays: Mutex::default(), new_names: Mutex::default() }
+        let (strays, new_names, moved_links) = Default::default();
+        Comparison { pair, printer, strays, new_names, moved_links }
     }
 
     pub async fn run(self: &Arc<Self>, jobs: &Jobs, volume: Id) -> Result<()> {
@@ -120,7 +135,8 @@ impl Comparison {
         .await?;
         let new_names = std::mem::take(&mut *self.new_names.lock());
         self.strays.lock().retain(|id, names| new_names.get(id).is_none_or(|new| new < names));
-        if self.strays.lock().is_empty() {
+        self.moved_links.lock().retain(|_, names| *names > 0);
+        if self.strays.lock().is_empty() && self.moved_links.lock().is_empty() {
             return Ok(());
         }
         jobs.run(self, Job::Search { dir: volume, from: Place::FIRST_NAME }).await
@@ -187,7 +203,9 @@ impl Comparison {
             (Side::Newer, Some(_)) => self.printer.print(Verb::Modified, &path, entry.kind)?,
         }
         let (dir, other) = (entry.id, twin.map(|it| it.id).filter(Id::is_directory));
-        Ok(dir.is_directory().then_some(Job::Tree {
+        // A copying program removes the whole tree by its top, and would follow a link that has taken its place.
+        let is_implied = side == Side::Older && other.is_none() && self.printer.is_for_copying();
+        Ok((dir.is_directory() && !is_implied).then_some(Job::Tree {
             side,
             dir,
             path,

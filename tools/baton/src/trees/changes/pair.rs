@@ -65,6 +65,14 @@ impl Pair {
         }
     }
 
+    /// In the newer snapshot.
+    pub async fn link_count(&self, file: Id) -> Result<u32> {
+        match self.client.read_past(file, self.newer, PastRead::Inode).await? {
+            Past::Inode(found) => Ok(found.inode.nlink),
+            _ => Err(Error::BadAnswer.into()),
+        }
+    }
+
     /// `None` if the newer snapshot lacks the directory. That is no word of a snapshot that has been deleted.
     pub async fn parent(&self, dir: Id) -> Result<Option<Id>> {
         match self.client.read_past(dir, self.newer, PastRead::Inode).await {

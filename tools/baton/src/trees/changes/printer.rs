@@ -58,6 +58,10 @@ impl Printer {
         Printer { style, opening, state: state.into() }
     }
 
+    pub fn is_for_copying(&self) -> bool {
+        self.style == Style::Null
+    }
+
     pub fn count(&self) -> u64 {
         self.state.lock().counts.iter().sum()
     }
