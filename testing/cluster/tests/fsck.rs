@@ -147,15 +147,17 @@ async fn put(store: &dyn Store, key: String, body: impl Into<Bytes>) {
 /// Changes a record wherever it is, in pages and in the log, as a bug in a server would have.
 async fn forge(store: &dyn Store, true_record: Vec<u8>, forgery: Vec<u8>) {
     assert_eq!(true_record.len(), forgery.len());
-    let (mut forged, level) = (0, Level::FIRST);
+    let mut forged = 0;
     let mut alter = |key: &str, object: &[u8]| -> Bytes {
         let mut payload = unseal_bytes(key, object).unwrap().to_vec();
         while let Some(at) = payload.windows(forgery.len()).position(|is| is == true_record) {
             payload[at..at + forgery.len()].copy_from_slice(&forgery);
             forged += 1;
         }
-        level.seal_bytes(key, payload)
+        // A record's level tells where the log of objects ends.
+        Level::FIRST.passed_by(key, object).unwrap_or(Level::FIRST).seal_bytes(key, payload)
     };
+    let level = Level::NEWEST;
     let record = |shard, position: u64| format!("log/{shard}/{position:016x}");
     for prefix in baton_shard::PREFIXES {
         for (key, object) in objects(store, prefix).await {
