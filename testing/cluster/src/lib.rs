@@ -115,6 +115,11 @@ impl Builder {
                 None => self = self.option("--mount-options", &list),
             }
         }
+        // An emulated machine is too slow for three more processes and their handshakes.
+        let names_keepers = self.options.iter().any(|it| it.starts_with("--keepers="));
+        if std::env::var_os("BATON_EMULATED").is_some() && !names_keepers {
+            self = self.keepers(0);
+        }
         let cluster = self.prepare();
         // On a disk that all tests share, syncs are so late that commits would go through the store.
         if rustix::process::geteuid().is_root() {
