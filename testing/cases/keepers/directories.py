@@ -24,6 +24,14 @@ def directory_without_its_settings_gets_another_store(c):
         return f"`up` says {words}, and leaves {os.listdir(c.dir)}"
 
 
+@case("--servers", "1", "--mounts", "0", small="24M", bug="R1")
+def directory_without_room_for_keepers_can_do_without(c):
+    code, words = command(c, "up", c.small, "--mounts", "0")
+    if code == 0 or "No space left" not in words or "--keepers 0" not in words:
+        return f"on a small disk `up` says: {words}"
+    must(c, "up", c.small, "--keepers", "0"), must(c, "down", c.small)
+
+
 @case(bug="L5")
 def up_on_an_older_store_says_so_and_leaves_no_server(c):
     back_up(c, "store"), put(c.a + "/frame", b"synced"), must(c, "down", c.dir), put_back(c.dir + "/store")

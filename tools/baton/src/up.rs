@@ -236,7 +236,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     // Another directory may have taken the store over, with the names of our servers.
     let ours = Vec::from_iter(local.servers().into_iter().zip(&local.settings.servers));
     let Roster { servers: mut earlier, keepers, .. } = Roster::read(&*store).await?;
-    let is_unserved = is_new && earlier.is_empty() && keepers.is_empty();
+    let is_unserved = earlier.is_empty() && keepers.is_empty() && local.settings.keepers_added == 0;
     // Only `baton forget` takes a server off a roster.
     let knows_us = earlier.iter().any(|it| ours.iter().any(|(our, _)| our.name == it.name));
     ensure!(
@@ -285,9 +285,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     if is_unserved && args.keepers != Some(0) {
         // Before any server has joined, so that the logs have keepers from their first record on.
         local.want_keepers(KEEPERS)?;
-        local.save()?;
-        local.start_keepers().await??;
-        local.list_keepers().await?;
+        local.start_first_keepers().await?;
     }
     // All at once and in order, so that server-0 has shard 0 and owns everything at first.
     let enrol = |roster: &mut Roster| {

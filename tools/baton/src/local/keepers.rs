@@ -85,6 +85,21 @@ impl Local {
         Ok(outcome)
     }
 
+    /// If they do not start, the directory has none afterwards.
+    pub async fn start_first_keepers(&mut self) -> anyhow::Result<()> {
+        self.save()?;
+        let Err(error) = self.start_keepers().await.flatten() else {
+            return self.list_keepers().await;
+        };
+        for keeper in self.keepers() {
+            keeper.ended(Instant::now()).await;
+        }
+        self.settings.keepers.clear();
+        self.save()?;
+        Err(error
+            .context(format!("cannot start keepers with {RING} each; --keepers 0 does without")))
+    }
+
     /// Adds those that the roster lacks, or has at other addresses. The first ones need all servers running,
     /// unless the level has keepers or no server has joined yet. One that an operator has removed stays so.
     pub async fn list_keepers(&mut self) -> anyhow::Result<()> {
