@@ -1,6 +1,6 @@
 """What `baton up` does with its keepers when a directory and a store meet that do not belong together."""
 import glob, os, shutil
-from harness import case, get, put
+from harness import case, get, put, run
 from helpers.commands import command, must
 from helpers.keepers import SERVERS, commits_through, status
 from helpers.stores import back_up, put_back
@@ -29,7 +29,12 @@ def directory_without_room_for_keepers_can_do_without(c):
     code, words = command(c, "up", c.small, "--mounts", "0")
     if code == 0 or "No space left" not in words or "--keepers 0" not in words:
         return f"on a small disk `up` says: {words}"
-    must(c, "up", c.small, "--keepers", "0"), must(c, "down", c.small)
+    must(c, "up", c.small, "--keepers", "0")
+    assert run("mount", "-o", "remount,size=200M", c.small) == 0
+    must(c, "up", c.small, "--keepers", "3")
+    if "no keepers" in (words := must(c, "status", "--cluster", c.small)):
+        return f"`up` has added keepers, and status says: {words}"
+    must(c, "down", c.small)
 
 
 @case(bug="L5")

@@ -104,8 +104,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         local.save()?;
     }
     start_gateways(&local).await?;
-    if !has_keepers {
+    if !has_keepers && !local.settings.keepers.is_empty() {
         local.list_keepers().await?;
+        until_servers_know_of_keepers(&local).await?;
     }
     start_mounts(&local).await?;
     progress("");
@@ -355,6 +356,17 @@ fn unready<'a>(dialer: &Dialer, status: &Status, servers: &'a [Process]) -> Vec<
     };
     let ready: Vec<_> = status.servers.iter().filter(serves_own_shard).collect();
     servers.iter().filter(|server| ready.iter().all(|ready| ready.name != server.name)).collect()
+}
+
+/// They learn of the new level from the store, a moment later.
+async fn until_servers_know_of_keepers(local: &Local) -> anyhow::Result<()> {
+    let dialer = connect(&local.settings.servers, local.credential(ADMIN).as_deref()).await?;
+    let deadline = Instant::now() + PATIENCE;
+    while dialer.status().await?.problems.iter().any(|it| it.problem.kind == Kind::NoKeepers) {
+        ensure!(Instant::now() < deadline, "a server does not use the keepers; see `baton status`");
+        sleep(GLANCE).await;
+    }
+    Ok(())
 }
 
 /// Returns once each gateway answers, and every server knows of it.
