@@ -112,6 +112,11 @@ It also ended a wait that nobody had reported: the next mount could evict its pr
 ### A seek to the end (H1305)
 Linux asks for the size with the handle when a program seeks to the end, and at no other time for a descriptor that can write. Writes that follow on from that size count as appends: they mend nothing, and their sync vouches only for them. A `pwrite` at the same offset still answers for the loss.
 
+### What an independent test of these found
+- **H1661, fixed.** Just after a crash, the next SQLite in WAL mode died of `SIGBUS`. The dead mount's shared lock on the `-shm` still stood, so SQLite took that for in use and did not cut it. Our own case had waited for an exclusive lock, and so missed this. A test of a lock now waits while a loser of the asker's machine has locks on that file.
+- **With `mmap_size`, SQLite still needs an operator.** That is W1302.
+- It lost no acknowledged commit through two crashes and two expiries, got no sync to vouch for lost bytes by eleven ways round a seek, and upheld the three arguments below by reading. It notes that L1304 is a choice, since its one true cure exists and is only slow.
+
 ### What cannot be fixed
 The trials are in the commit "Try failing a stat, showing one byte, and taking idle pages back".
 
@@ -133,6 +138,7 @@ We tried taking pages back after two idle read leases. A file was then whole aft
 
 ### The simulator
 In the seeds whose mounts share machines, each mount now has a place of its own, and four of five that are killed are replaced there. The successor has the shards evict its predecessor, and the judges excuse only that one's losses. 100 new seeds passed, with four such replacements.
+A later seed then failed, by the judge's fault. It took a `syncfs` on any mount of the machine as proof that a write was stored, which was right only while all had one place. It now counts those in the writer's place. The rule for mounts that start later is not judged there, since the simulator gives each its own clock.
 
 ## What is left
 - A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store. A retry that only maps it again needs an operator.

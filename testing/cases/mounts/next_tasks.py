@@ -1,5 +1,5 @@
 """What the tasks after a mount's crash can do with the files of those that it has interrupted."""
-import fcntl, os, subprocess, time
+import fcntl, os, signal, subprocess, time
 from harness import BATON, background, case, error_of, get, put, run, sql
 from helpers.commands import beside
 from helpers.locks import Worker, kill_and_mount_again
@@ -47,6 +47,17 @@ def retry_cannot_roll_back_a_database_whose_pages_were_being_replaced(c):
         said = sql(db, AWAIT_LOCKS + "insert into t values(zeroblob(3000)); pragma integrity_check; select count(*), sum(x = zeroblob(3000)) from t")
         if said != ("80000\nok\n17|17", True):
             return f"a mount died during a transaction on {db}, and the next SQLite on that machine says: {said[0]}"
+
+
+@case(*SHORT_LEASE, bug="H1661")
+def next_sqlite_dies_on_the_shared_memory_of_an_idle_one(c):
+    """The dead mount's shared lock says that the memory is in use, so nobody would make it anew."""
+    idle = Worker(c)
+    idle.does(f"import sqlite3; db = sqlite3.connect({c.a + '/db'!r}); db.executescript('pragma journal_mode=wal; create table t(x); insert into t values(1)')")
+    kill_and_mount_again(c)
+    os.kill(idle.pid, signal.SIGKILL)
+    if (said := sql(c.a + "/db", AWAIT_LOCKS + "select * from t")) != ("80000\n1", True):
+        return f"just after a mount's crash, a new SQLite on that machine fails, and says: {said[0]}"
 
 
 @case(*SHORT_LEASE, bug="L1304", fails="always")

@@ -115,6 +115,8 @@ pub struct History {
     pub evicted: BTreeSet<usize>,
     /// Of the clients that are mounts.
     pub machines: BTreeMap<usize, Machine>,
+    /// Where each is mounted there.
+    pub places: BTreeMap<usize, u64>,
     /// When the store denied requests, as opposed to being slow, silent or full.
     pub store_refused: Vec<Range<Duration>>,
     /// Whether it has ever denied reads too.

@@ -147,6 +147,23 @@ pub fn evicting(
         .then(|| Edit::Evict(session, cx.wall()))
 }
 
+/// Whether another mount of the asker's machine has lost writes to the file, and its locks there have yet to run out.
+/// A program that saw those would take the file for one in use, and not make it anew.
+pub fn is_locked_by_a_loser(
+    cx: &Context,
+    sessions: &Sessions,
+    (id, asker): (Id, SessionId),
+) -> bool {
+    let (own, origin) = (&cx.state.own, sessions.of(asker).and_then(|it| it.origin));
+    own.losses_of(id).any(|(loser, loss)| {
+        let machines =
+            loss.mark.as_ref().zip(origin).map(|(it, of)| (it.origin.machine, of.machine));
+        let is_locked =
+            own.holds.get(&(id, loser)).is_some_and(|it| it.is_evicted && !it.locks.is_empty());
+        loser != asker && is_locked && machines.is_some_and(|(theirs, ours)| theirs == ours)
+    })
+}
+
 /// Whether a mount of the machine may be buffering writes to the file.
 pub fn is_marked_by(cx: &Context, id: Id, machine: Machine) -> bool {
     let mark = cx.state.own.buffering(id).and_then(|(_, hold)| hold.unstored());

@@ -152,7 +152,10 @@ impl<'a> File<'a> {
             };
             let copies = self.calls.iter().copied().filter(is_a_copy);
             let proofs = vouchers.of(file).chain(copies).filter(|it| {
+                // A sync of everything answers for another mount only if it has taken its place (W1007).
+                let place = |call: &Call| self.history.places.get(&call.client);
                 self.history.are_together(it.client, write.client)
+                    && (!matches!(it.ask, Ask::SyncAll) || place(it) == place(write))
                     && write.succeeded()
                     && write.end < it.start
                     && it.end < until

@@ -66,6 +66,7 @@ impl Actor {
         let own_machine = baton_protocol::Machine(u64::MAX - number as u64);
         let machine = upper_cache.is_some().then(|| options.machine.unwrap_or(own_machine));
         cluster.history.borrow_mut().machines.extend(machine.map(|it| (number, it)));
+        cluster.history.borrow_mut().places.insert(number, options.place);
         let client = Client::new(host, Options { upper_cache, machine, ..options });
         Actor { number, pid, client, cluster: cluster.clone(), kernel }
     }
