@@ -17,6 +17,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [Keepers](keepers.md) | Why an answer waits for three syncs of three, and the design that lost |
 | [The log's interface](log-interface.md) | Two logs behind one shard, and what must wait for the drain |
 | [The keeper's process](keeper-process.md) | Its credential, its commands, and who may found keepers |
+| [Keepers by default](keepers-by-default.md) | What `up`, `format` and `upgrade` do, and the cases that assumed a log of objects |
+| [Keepers under load](keepers-as-the-default.md) | Slow members, appends that overlap, and what the simulator found |
 | [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
 | [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
 | [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
@@ -34,6 +36,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
+| [Overload](overload.md) | A server that says that it is behind, and clients that then wait |
 | [Warm takeovers](warm-takeovers.md) | Reclaiming a cache in one request |
 | [Forgetting a server](forgetting-a-server.md) | Why its shard stays |
 | [A dead server](dead-server.md) | Why a successor still waits out the read lease |
@@ -56,6 +59,7 @@ An entry tells what was so when it was written, and older entries use older name
 | | |
 |---|---|
 | [The store](store.md) | One small contract on a directory, RADOS and S3 |
+| [Replacing a mount](replacing-a-mount.md) | A new process on top of the old one, and what two device numbers cost |
 | [A store that says no](full-store.md) | Reserves, ballast and pacing; what a shard can serve without its log |
 | [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
 | [Hedging](hedging.md) | Going round that daemon, and what Ceph leaves no way round |
@@ -94,6 +98,11 @@ An entry tells what was so when it was written, and older entries use older name
 ## Speed
 | | |
 |---|---|
+| [Where the time goes](where-the-time-goes.md) | The night at full size, beside its limit, before and after each large change |
+| [The read path](read-path.md) | A directory's times on demand, and the requests that truth needs |
+| [First writes](first-writes.md) | What a new file waits for |
+| [Guesses in a crowd](guesses-in-a-crowd.md) | Why gateways sent ten times what tasks read |
+| [The shard's thread](shard-thread.md) | What it spends on a task, and on a cold lookup |
 | [The benchmark](benchmark.md) | Measuring without fooling ourselves |
 | [An ordinary user](ordinary-user.md) | What measuring as root had hidden, and a root inode that nobody sees |
 | [The night](night-speed.md) | Where a render task's wait goes, and each attempt on it |
@@ -156,6 +165,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Release 0.2.0, measured](figures-of-the-release.md) | Crowds, and a night in a volume |
 | [Release 0.2.1, checked](check-of-the-round.md) | Every run, and what it found |
 | [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
+| [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
 | [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
