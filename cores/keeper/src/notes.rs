@@ -376,6 +376,11 @@ impl Notes {
         self.peers.get(name).filter(|peer| !peer.is_late(now, self.late))?.known.as_ref()
     }
 
+    /// Whether it has answered, and its link has not broken since.
+    pub fn is_in_touch(&self, name: &KeeperName) -> bool {
+        self.peers.get(name).is_some_and(|peer| peer.known.is_some())
+    }
+
     pub fn pace(&self, name: &KeeperName) -> Duration {
         self.peers.get(name).map_or(Duration::ZERO, |peer| peer.pace)
     }

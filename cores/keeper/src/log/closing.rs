@@ -2,7 +2,7 @@
 //!
 //! Every member has synced every committed record. So one member that is still in its named life has them all,
 //! and once it is sealed no more can be committed. A member that has restarted may have an older copy of its
-//! disk, so it takes two of those, and the longer counts. Records beyond the committed ones may come along, which
+//! disk, so it takes two of those, and the third too if that is in touch. The longest counts. Records beyond the committed ones may come along, which
 //! is as if their answers had been lost.
 
 use baton_protocol::Tick;
@@ -68,10 +68,15 @@ impl Closing {
     }
 
     /// Whether every committed record has been found.
-    pub fn is_done(&self) -> bool {
+    pub fn is_done(&self, cx: &Context) -> bool {
         let read =
             || self.answers.iter().flatten().filter(|it| it.has_its_disk && it.end <= self.end());
-        read().any(|it| it.has_its_life) || read().count() >= 2
+        let is_awaited = |(member, answer): (&Member, &Option<Answered>)| match answer {
+            Some(it) => it.has_its_disk && it.end > self.end(),
+            None => cx.notes.is_in_touch(&member.name),
+        };
+        read().any(|it| it.has_its_life)
+            || read().count() >= 2 && !self.members.iter().zip(&self.answers).any(is_awaited)
     }
 
     pub fn silent(&self) -> Vec<KeeperName> {

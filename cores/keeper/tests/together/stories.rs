@@ -94,6 +94,21 @@ fn a_stall_of_all_disks_leaves_no_member_out() {
 }
 
 #[test]
+fn two_old_disks_lose_nothing_that_the_third_has_however_slow_that_is() {
+    let (mut world, server) = serving(3);
+    let older = [0, 1].map(|it| world.keepers[it].image.clone());
+    world.frozen.insert(Node::Store);
+    (0..3).for_each(|_| write(&mut world, server));
+    world.servers.clear();
+    world.frozen.clear();
+    older.into_iter().enumerate().for_each(|(keeper, disk)| world.swap_disk(keeper, disk));
+    restart(&mut world, 2);
+    world.lags.insert(2, LIMITS.late);
+    let successor = take_over(&mut world);
+    write(&mut world, successor);
+}
+
+#[test]
 fn an_answer_takes_one_round_trip_and_one_sync_even_while_the_store_stalls() {
     let (mut world, server) = serving(3);
     world.frozen.insert(Node::Store);
