@@ -51,13 +51,14 @@ impl Drain {
         self.needed.set(self.needed.get().max(lsn));
     }
 
-    /// Whether something waits for more than is `durable`.
-    pub fn is_needed(&mut self, now: Tick, durable: Lsn) -> bool {
+    /// Whether something waits for more than is `durable`, and a drain that began now would bring it. One that began
+    /// before the edits had all been appended would only be in the way of the next.
+    pub fn is_needed(&mut self, now: Tick, durable: Lsn, appended: Lsn) -> bool {
         let needed = self.needed.get();
         if needed > durable {
             self.hurried.get_or_insert((now, needed));
         }
-        needed > durable
+        durable < needed && needed <= appended
     }
 
     pub fn committed(&mut self, group: Reached) {
