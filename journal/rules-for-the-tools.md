@@ -52,7 +52,7 @@ W1211 has a price: `fsck` on a farm at work will often exit with 3. We thought o
 
 We also read `caps`, `credential`, `down`, `drain`, `du`, `forget`, `gc`, `pin`, `quarantine`, `snapshot`, `upgrade`, `volume`, `warm` and `where`. Each fails or says so when it lacks an answer.
 `fsck` at first still dropped a wrong link count whose directory or file changed between its passes, since on a busy farm nearly every pass has some. But those are other inodes each time. One that is wrong in every pass is now unchecked,
-and so is one that is in a transaction each time. A directory that fits into one excerpt is seen at one moment, so its wrong count is damage however busy it is.
+and so is one that is in a transaction each time. That made a sound directory which is always being renamed unchecked too (the case of W107), so the doubt stands only if its names still lead to it after the pass. A directory that fits into one excerpt is seen at one moment, so its wrong count is damage however busy it is.
 
 ## The others
 

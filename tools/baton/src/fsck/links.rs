@@ -1,6 +1,8 @@
 //! Holds names against inodes, wherever each of them is. The first pass only sums them up. Later ones
 //! keep an account of each inode in the buckets whose sums differed, until it balances.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError};
 use baton_protocol::{Entry, Error, Id, Ino, Inode, Kind, Name, Timestamp};
@@ -63,6 +65,8 @@ pub struct Verdict {
     pub problems: Vec<Problem>,
     /// For the next pass to look at.
     pub suspects: FxHashSet<Bucket>,
+    /// The subjects of those problems that a rename may explain, since they are not where the pass has met them.
+    pub moving: BTreeSet<String>,
     /// They have inodes that are named, and that the pass has not met.
     pub missed_homes: Vec<Id>,
     /// Some suspects were let go, for want of room.
@@ -123,6 +127,12 @@ impl Links {
                     if account.is_balanced() {
                         continue;
                     }
+                    if !account.is_where_it_was_met(id, client).await? {
+                        verdict.moving.insert(id.to_string());
+                        if excused.contains(&id) {
+                            continue;
+                        }
+                    }
                     let known = verdict.problems.len();
                     match account.inode {
                         _ if excused.contains(&id) => verdict.problems.push(Problem {
@@ -147,6 +157,23 @@ impl Account {
         self.inode.is_some_and(|inode| {
             inode.names == self.seen && self.names.iter().all(|(_, claim)| *claim == inode.claim)
         })
+    }
+
+    /// Whether it has names, all of which still lead to it, and a directory still has the same parent.
+    async fn is_where_it_was_met(&self, id: Id, client: &mut AdminClient) -> Result<bool> {
+        let look = async {
+            for ((dir, name), _) in &self.names {
+                if client.lookup(*dir, name.clone()).await?.is_none_or(|it| it.id != id) {
+                    return Ok(false);
+                }
+            }
+            let parent = self.inode.and_then(|it| it.claim.parent);
+            Ok(!self.names.is_empty() && client.inode(id).await?.parent == parent)
+        };
+        match look.await {
+            Err(AdminError::Refused(_)) => Ok(false),
+            answer => Ok(answer?),
+        }
     }
 
     fn disagreements(&self, id: Id, inode: Linked) -> impl Iterator<Item = Problem> {
