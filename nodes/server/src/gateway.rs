@@ -105,7 +105,7 @@ impl GatewayProcess {
         ));
         let admitting = process.clone();
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        acceptor::greet_callers(admission, listener, memory.greetings(), admit)?;
+        acceptor::greet_callers(admission, listener, (memory.greetings(), Arc::default()), admit)?;
         Ok(process)
     }
 

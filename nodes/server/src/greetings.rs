@@ -42,6 +42,7 @@ pub fn source_of(from: SocketAddr) -> u64 {
     }
 }
 
+#[derive(Clone)]
 pub struct Greetings {
     places: Arc<Semaphore>,
     table: Arc<Mutex<Table>>,
@@ -164,6 +165,10 @@ impl Greetings {
     pub fn new(places: usize) -> Greetings {
         let table = Arc::new(Mutex::new(Table { places, ..Table::default() }));
         Greetings { places: Arc::new(Semaphore::new(places)), table }
+    }
+
+    pub fn under_way(&self) -> usize {
+        self.table.lock().all.len()
     }
 
     /// Returns once the connection has a place. The receiver ends if it must give that up.

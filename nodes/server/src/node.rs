@@ -33,7 +33,7 @@ pub struct Node {
     pub high_water: crate::high_water::HighWater,
     /// Too few keepers have answered it lately for a shard to start here.
     pub lacks_keepers: Arc<AtomicBool>,
-    pub overload: crate::overload::Overload,
+    pub overload: Arc<crate::overload::Overload>,
     pub main: tokio::runtime::Handle,
     pub admission: Arc<Admission>,
     /// Also holds this server's view of the cluster.

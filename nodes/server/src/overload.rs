@@ -29,7 +29,7 @@ impl Overload {
         self.0.lock().crowded_until = now + LINGERS;
     }
 
-    /// A caller has got in.
+    /// A caller has got in, or their queue has gone round.
     pub fn note_entry(&self, now: Tick) {
         self.0.lock().open_until = now + ENTRIES_APART;
     }

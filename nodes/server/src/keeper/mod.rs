@@ -86,7 +86,7 @@ impl KeeperProcess {
         })?;
         let (admission, admitting) = (Arc::new(Admission::new(&credential, true)), process.clone());
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        acceptor::greet_callers(admission, listener, GREETINGS_MAX, admit)?;
+        acceptor::greet_callers(admission, listener, (GREETINGS_MAX, Arc::default()), admit)?;
         Ok(process)
     }
 
