@@ -107,8 +107,8 @@ impl Connection {
         Ok(self.transport.as_mut().ok_or(Error::Closed)?.socket().adopt()?)
     }
 
-    pub(crate) fn bear_with_overload(&mut self, is_overloaded: bool) {
-        self.transport.iter_mut().for_each(|it| it.socket().bear_with_overload(is_overloaded));
+    pub(crate) fn bear_with_overload(&mut self, patience: Duration) {
+        self.transport.iter_mut().for_each(|it| it.socket().bear_with_overload(patience));
     }
 
     /// Returns once the socket has taken the message.

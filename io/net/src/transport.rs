@@ -16,8 +16,6 @@ use tokio::time::{Instant, sleep};
 /// A dialled connection breaks when its bytes go unacknowledged for this long, so that a client
 /// that is cut off from one server turns to a relay instead of waiting out TCP's quarter hour.
 const DIALLER_PATIENCE: Duration = Duration::from_secs(2);
-/// An overloaded machine drops packets, and a new connection would cost it many more.
-const OVERLOAD_PATIENCE: Duration = Duration::from_secs(8);
 /// A server is in no such hurry: a silent client costs it a socket and nothing else.
 const LISTENER_PATIENCE: Duration = Duration::from_secs(60);
 const READ_AHEAD: usize = 64 << 10;
@@ -60,9 +58,9 @@ impl Socket {
         Ok(Socket { stream: Some(stream), ended: None, ahead: None })
     }
 
-    /// Of one that was dialled.
-    pub(crate) fn bear_with_overload(&self, is_overloaded: bool) {
-        let patience = if is_overloaded { OVERLOAD_PATIENCE } else { DIALLER_PATIENCE };
+    /// Of one that was dialled. An overloaded machine drops packets, and a new connection would cost it many more.
+    pub(crate) fn bear_with_overload(&self, patience: Duration) {
+        let patience = patience.max(DIALLER_PATIENCE);
         if let Some(stream) = &self.stream {
             _ = sockopt::set_tcp_user_timeout(stream, patience.as_millis() as u32);
         }

@@ -1,6 +1,6 @@
 """Servers that live, and have more to do than they can."""
-import json, os, subprocess, time
-from harness import busy_core, case, threads_of
+import json, os, re, subprocess, time
+from harness import busy_core, case, error_of, threads_of
 from helpers.commands import begin, end_of, must
 from helpers.processes import wait_until
 from helpers.shards import address
@@ -27,12 +27,15 @@ def cold_crowd_at_a_server_that_is_short_of_processors(c):
         for thread in greeters:
             os.sched_setaffinity(thread, on), os.setpriority(os.PRIO_PROCESS, thread, nice)
 
+    # Nothing else may be short of processors, or the word of the overload would be late.
+    for thread in [it for number in range(3) for it in threads_of(c.pid(f"server-{number}"))]:
+        error_of(os.setpriority, os.PRIO_PROCESS, thread, -10)
     run_greeters([core], 19)
-    wave = begin(c, *crowd, "--prepared", "--json")
+    wave = begin(c, *crowd, "--prepared", "--json", prefix=("nice", "-n", "-10"))
     assert wait_until(lambda: dials() >= CLIENTS)
     time.sleep(3)
-    run_greeters(cores, 0)
+    run_greeters(cores, -10)
     status, words = end_of(wave)
     assert status == 0, words
-    if (takeovers := json.loads(words)["takeovers"]) or dials() > 4 * CLIENTS:
+    if (takeovers := int(re.search(r'"takeovers":(\d+)', words)[1])) or dials() > 4 * CLIENTS:
         return f"{CLIENTS} clients dialled a slow server {dials()} times, and there were {takeovers} takeovers"
