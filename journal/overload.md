@@ -41,6 +41,20 @@ These were not measured alone either:
 - A survey that nobody waits for passes to another server after 500 ms, and not 100.
 - The 5 s for a handshake are counted in ten steps, each of which queues as the handshake does. With 4,096 under way, all could otherwise time out after their work was done. That is reasoning; we did not see it.
 
+## What the tests of it found
+**The word lapsed in the worst queues.** With a second busy loop on the greeters' core, 3 clients of 400 got a link in a minute. We take this for the cause: handshakes share their threads, so none ended for seconds, and only one that ended could show a crowd.
+The server now also times an empty task on those threads. We did not repeat that run, because we changed the case: it had been timing the machine. It now starves the greeters for 3 s and nothing else.
+It then counted 411 to 423 dials in 21 runs, with three clusters on four busy cores. With clients of wire 18 it counted about 3,400.
+
+A cliff remains by arithmetic. A dial is given up after 9 s, and up to 4,096 handshakes share the threads, which is 2.2 CPU-seconds. So with under a quarter of a core for them, few would end in time.
+
+**The patience did not follow the leases (H1630).** An independent test cut a mount from an overloaded server. With a write lease of 6 s it got `EIO` in two runs of two, and with 20 s a write took 18.8 s.
+All those waits now follow from a fifth of the write lease, and unacknowledged bytes are borne for 4 s and not 8. The first of those runs then had no error, in one try.
+
+The same test slowed a shard until a round took 4 to 8 s. An append with its sync then took 40 to 79 s, and a reader of that file once got `EIO` (P1631). That was not traced.
+
+A frozen overloaded server cost a sync 2.2 s, and a dead writer's file came free after 20.2 s. One that took no new connections lost its shard after 10 s.
+
 ## Twice the capacity
 `bench crowd`, with 2,000 cold clients and two cores for the server, measured for 8 s after 4. `scripts/bench-overload` runs the same series.
 
@@ -75,5 +89,5 @@ In the next night at full size, a server whose host took half of its processors 
 So a server that says that it is overloaded now counts as full, and for 30 s is the last to be given load. A directory that is all of a slow server's load still stays there.
 
 ## What it costs
-A way that breaks while its server is overloaded is noticed later. A cut takes 8 s and not 1, and lost large packets about 10 s. A write lease is 20 s.
+A way that breaks while its server is overloaded is noticed later. A cut takes about 6 s and not 1, and lost large packets about 10 s. A write lease is 20 s.
 A server that can make no connections keeps its shards for as long as it is overloaded. Clients of wire 18 hear nothing of all this, and probe as before.
