@@ -289,3 +289,17 @@ def walk_within_one_file_system_skips_directories_after_a_replacement(c):
     replace(c)
     if os.stat(c.a + "/tree/shot").st_dev != top:
         return "a walk that began before a replacement has taken a directory for another file system"
+
+
+@case(*ONE_SERVER, bug="L1680", fails="always")
+def script_removes_the_only_copy_after_a_replacement(c):
+    """One process compares the two paths, and another acts."""
+    put(c.a + "/frame", FRAME), os.chdir(c.a), replace(c)
+    run("sh", "-c", f"test frame -ef {c.a}/frame || rm frame")
+    return not os.path.exists(c.b + "/frame") and "a script has taken a file for a copy of itself, and removed it"
+
+
+@case(*ONE_SERVER, bug="P1681", fails="always")
+def rename_from_an_old_working_directory_fails(c):
+    put(c.a + "/draft", FRAME), os.chdir(c.a), replace(c)
+    return (failed := error_of(os.rename, "draft", c.a + "/frame")) and f"a rename within one directory has given {failed}"

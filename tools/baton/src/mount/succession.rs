@@ -200,7 +200,8 @@ impl Succession {
             Some(_) => folder = Folder::found(&own).ok(),
             None => options.client.machine = theirs.and_then(|it| it.machine),
         }
-        if let Some((folder, dead)) = folder.as_ref().zip(earlier.filter(|_| !replaces)) {
+        let dead = earlier.filter(|it| baton_fuse::is_dead(it.point()));
+        if let Some((folder, dead)) = folder.as_ref().zip(dead) {
             folder.bury(dead);
         }
         let is_shared = options.client.shares_its_place;
