@@ -58,3 +58,18 @@ Its syncs would not cover the new process, its lost writes have no marks, and it
 - A lock on a directory stops a replacement, but one that is taken later through the old mount does not hold against the new one (K36).
 - An old process with mounts in it stays, with three of the machine's groups of fanotify.
 - The unit's reload has not run under a real systemd.
+
+## The package does not replace by itself
+Its upgrade first did. With W1684 and the rest of L1680 open, that was no safe default, so the operator runs `replace-mounts`.
+
+## What passing `/dev/fuse` on would take
+It would keep one superblock, and so end W1684, L1680, `EXDEV`, the shared memory's turns, `retire.rs` and `succession.rs`. Nothing of it is built.
+
+1. **A pause.** The old process stops reading requests and finishes those in hand. One that waits for a lock or an outage must be passed on by its number, or the handover given up.
+2. **What the kernel names,** in a form that is pinned across releases: each node with its id and count of lookups, each open file and listing with its flags, and the nodes of snapshots. What the kernel caches can be revoked first, and need not travel.
+3. **No dirty state.** All writes are flushed and all lent pages taken back, so no originals travel. Faults wait meanwhile.
+4. **The session.** Its holds and locks must go on, so either the new process continues that session and its numbers, or the shards learn to pass holds to another. Its losses and its stamp go along.
+5. **The descriptors:** the connection, the loop device, three groups of fanotify, the register of locks, and on old kernels the sentinel's file system.
+6. **The side processes.** The old watchdog aborts the connection when its parent ends, so it must stand down only after the new one is posted.
+
+Until the new process has confirmed, the old one must be able to read on. The fourth step is a protocol, and wants a model first.

@@ -6,7 +6,7 @@ from helpers.constants import PAGE
 from helpers.processes import is_stopped, wait_until
 from helpers.stores import address, servers, start
 from mounts.options import install_the_package
-from mounts.restarts import FRAME, Tasks, left_by_an_unmount, mounts_at
+from mounts.restarts import FRAME, Tasks, mounts_at
 
 ONE_SERVER = ("--servers", "1")
 MNT_FORCE, SYS_EXIT = 1, 60
@@ -30,6 +30,12 @@ def shell(script, **how):
     task = subprocess.Popen([*how.pop("prefix", ()), "sh", "-ec", f"echo; read line; {script}"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, **how)
     task.stdout.readline()
     return task
+
+
+def left_by_an_unmount(c):
+    """The others leave once Linux has let go of the one on top, which a call of its own can put off."""
+    assert wait_until(lambda: libc.umount2(c.a.encode(), 0) == 0), "the mount stays busy"
+    return not wait_until(lambda: mounts_at(c.a) == 0, 90) and f"{mounts_at(c.a)} mounts are left after an unmount"
 
 
 def lose_a_store(c, pages):
@@ -223,7 +229,7 @@ def loss_of_the_old_process_cannot_be_listed_or_accepted(c):
 
 
 @case(*ONE_SERVER, small="1G", bug="R1660")
-def upgrade_of_the_package_leaves_the_old_mount(c):
+def script_of_the_package_leaves_the_old_mount(c):
     """The second mount has no notes of a succession, like one of release 0.2.1."""
     root = install_the_package(c)
     assert run("mount", "-t", "tmpfs", "none", "/run") == 0
@@ -232,10 +238,12 @@ def upgrade_of_the_package_leaves_the_old_mount(c):
     assert run("mount", "-a") == 0
     before = [os.stat(it).st_dev for it in paths]
     os.unlink(f"/run/baton/{os.major(before[1])}:{os.minor(before[1])}.succession")
-    upgrade = subprocess.run([root + "/DEBIAN/postinst", "configure", "0.3.0"], capture_output=True, text=True)
+    if run(root + "/DEBIAN/postinst", "configure", "0.3.0") or [os.stat(it).st_dev for it in paths] != before:
+        return "an upgrade of the package has failed, or replaced a mount unasked"
+    upgrade = subprocess.run(["/usr/lib/batonfs/replace-mounts"], capture_output=True, text=True)
     are_new = [os.stat(path).st_dev != device for path, device in zip(paths, before)]
     if upgrade.returncode or are_new != [True, False] or "cannot be replaced" not in upgrade.stderr:
-        return f"an upgrade has ended with {upgrade.returncode}, replaced {are_new}, and said {upgrade.stderr!r}"
+        return f"the script has ended with {upgrade.returncode}, replaced {are_new}, and said {upgrade.stderr!r}"
 
 
 @case(*ONE_SERVER, bug="R1660")

@@ -153,7 +153,8 @@ pub struct Args {
     #[arg(long)]
     pub(super) background: bool,
     /// Take over from the mount that runs there, as for an upgrade. That one serves the files and
-    /// working directories that programs have already, and ends after the last
+    /// working directories that programs have already, and ends after the last. The device number
+    /// changes, so let no `cp -x`, `rsync -x` or other copy that compares devices run meanwhile
     #[arg(long)]
     pub(super) replace: bool,
     /// Where a mount in the background logs, or - for standard error [default: /var/log/baton/MOUNTPOINT.log]
