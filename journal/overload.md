@@ -46,7 +46,7 @@ These were not measured alone either:
 The server now also times an empty task on those threads. We did not repeat that run, because we changed the case: it had been timing the machine. It now starves the greeters for 3 s and nothing else.
 It then counted 411 to 423 dials in 21 runs, with three clusters on four busy cores. With clients of wire 18 it counted about 3,400.
 
-A cliff remains by arithmetic. A dial is given up after 9 s, and up to 4,096 handshakes share the threads, which is 2.2 CPU-seconds. So with under a quarter of a core for them, few would end in time.
+A cliff remains by arithmetic (H1702). A dial is given up after 9 s, and up to 4,096 handshakes share the threads, which is 2.2 CPU-seconds. So with under a quarter of a core for them, few would end in time.
 
 **The patience did not follow the leases (H1630).** An independent test cut a mount from an overloaded server. With a write lease of 6 s it got `EIO` in two runs of two, and with 20 s a write took 18.8 s.
 All those waits now follow from a fifth of the write lease, and unacknowledged bytes are borne for 4 s and not 8. The first of those runs then had no error, in one try.
