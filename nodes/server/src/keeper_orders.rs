@@ -18,6 +18,8 @@ use crate::{FileSystem, Roster, Superblock, credentials, objects, upgrade};
 
 /// A keeper that has only just started, on a busy machine, may take seconds to answer.
 const FOUNDING: Duration = Duration::from_secs(20);
+/// `systemctl start` returns before a keeper listens.
+const STARTING: Duration = Duration::from_secs(3);
 /// Long enough for a takeover, and for each log to swap its index a few times.
 const LEAVING: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(100);
@@ -86,7 +88,12 @@ impl KeeperOrders {
         let is_first = self.awaits_first_keepers().await?;
         // Their disks may be of the original, or of an earlier adoption of the same copy.
         let may_wipe = is_first && !superblock.earlier.is_empty();
-        let (reports, mut added) = (self.survey_at(named).await, Vec::new());
+        let (mut reports, mut added) = (self.survey_at(named).await, Vec::new());
+        let deadline = clock::tick() + STARTING;
+        while reports.iter().any(|it| it.status.is_none()) && clock::tick() < deadline {
+            sleep(GLANCE).await;
+            reports = self.survey_at(named).await;
+        }
         for report in &reports {
             let KeeperStatus { machine, contents, .. } = status_of(report)?;
             let name = &report.keeper.name;
