@@ -37,6 +37,7 @@ Of 966 cases outside emulated kernels, 27 failed with keepers on a machine with 
 | `baton up` on an older store waited 90 s, blamed a paused server, and left its servers running, so that `adopt` refused (P1600) | It stops the servers that it has started, and gives the keepers' reason |
 | Orders gave a keeper one second to answer. So `up` and `keepers add` failed on a busy machine, and `up` took a silent keeper for one without notes (H1601, in a later run) | They wait 20 s |
 | `up` with a new store found another file system's rings in its directory, and refused (P1602) | It puts them aside |
+| An independent test of `up`: after a first start that had failed, it returned before the servers knew of their keepers (P1700). `--keepers 0` was refused then | A store that has never been served gets them before its servers. If they cannot start, the directory has none |
 | The case takes single objects out of a log, or needs a server to serve an older copy | It runs without keepers, and a second case does the like to a replicated log |
 | It starts servers by hand after `baton down` or `adopt` | It leaves the keepers running, or uses `baton up` |
 | Races of its own, or the load | It waits for the condition |
@@ -47,3 +48,4 @@ We found them by searching for the log's paths. An immutable flag on `index/N` n
 ## Wrong guesses
 - **"A keeper's disk is faster than the store."** In tests the store is often a tmpfs, and the disk is shared with compilers. 14,000 commits in a row then took 160 s, and members were so often late that eight cases never saw three open segments. The cases now keep their rings on a tmpfs, so only the independent check tests a keeper's sync.
 - **"Renames between shards got slower."** A listing among them waited over 7 s with keepers, twice. In three pairs of runs side by side, the longest of twelve listings took 0.53, 0.69 and 1.59 s with keepers, and 0.44, 0.42 and 1.44 s without. The shards made 9 to 19% fewer changes with keepers, since a transaction waits for the store and then for a note. We take the 7 s for a stall of the disk, and did not trace them.
+- **"Emulated kernels can have keepers too."** Four cases of five passed there. On a loaded machine the fifth's handshakes with the keepers timed out for three minutes, so those cases start none.
