@@ -55,10 +55,27 @@ At full size a sync took 0.5 ms, and an append 6 to 12, with a 99th percentile o
 | The limit of 40 ms ended 10 to 24 segments a second, and some shards always committed through the store | At 40 ms the owner only drains. A member is left out only if that drain beats it | In the cores' story, a stall of all disks ends no segment |
 | Each step of a move or a rename waited for a run and then for the swap | An awaited drain leaves its records in the index, and the next one stores the run. It also begins with the append | The pause above, from 8.1 ms to 5.1 |
 
+The next night at full size had three times the load, and other changes too, so these are gains of all of them together.
+
+| | Before | After |
+|---|--:|--:|
+| Appends a second, of all shards | 2,000 | 4,000 to 5,400 |
+| An append's median; its 99th percentile, ms | 6 to 12; 33 to 65 | 5.8 to 8.2; 46 to 131 |
+| New segments a second | 7 to 24 | 0 to 2 |
+| Shards that committed through the store | 1 to 11 | 0 or 1 |
+| A create's median, ms | 26 to 36 | 23 |
+
+Beginning the drain with the append was wrong for a group of several records, or for edits that had yet to be appended. That drain lacked them, and was only in the way of the next (H1626). A seed showed it, as a rename that took 1.9 s among five moves. An awaited drain now begins once its edits are appended.
+
 With no spare, a slow member could be passed by committing through the store. By those figures that takes about 16 ms too, so we did not build it.
 A record that is appended just as a frozen member's drain begins now waits for two drains. That is within 50 ms and one drain as long as a drain takes less than 50 ms.
 
-More appends would have meant more checkpoints, since one was forced every 4,000 records however large the state. With keepers that rule now counts runs, of which a busy shard stores about ten a second.
+More appends would have meant more checkpoints, since one was forced every 4,000 records however large the state. With keepers that rule now counts runs, of which a busy shard stores about ten a second. That rests on arithmetic, and we did not time it.
+
+## Two old disks (L1701)
+An independent test cut the power of everything, and put older copies of two rings back. The third keeper was up and had every record, yet the last ten answers were lost in half of the runs.
+A successor took the longer log of the first two named disks that answered, since only one old disk had been allowed for. It now also waits for each member that it is in touch with. That costs nothing, since it has just had to hear from all of them.
+If the disks of all members that answer are old, nothing can show it: they look like disks that never got the records. The protocol lists that among its assumptions.
 
 ## What cannot be made more available
 **A takeover needs all three keepers once two have restarted or are away.** Keepers 0 and 2 note an answer while keeper 1 is cut off. Then the store and disk 0 go back to just before it, and keeper 2 is away.
