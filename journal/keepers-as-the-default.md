@@ -45,6 +45,15 @@ At a load of about 20 on 32 cores, with TLS and all processes on four cores, a `
 A trace of system calls showed no timer in that path. A keeper makes six calls for a commit, and nearly half of its samples are in waking, sleeping and telling the virtual disk. The shard's profile is flat.
 `O_DIRECT` with `O_DSYNC` saved 0.01 to 0.04 ms of processor time and none of waiting, and some file systems refuse it, so we left it out.
 
+One program then made and removed directories through faults, with TLS and the store in memory, at a load of 160 to 190. Each is one run.
+
+| The longest `mkdir` and `rmdir` together, ms | Calm | A keeper freezes | One is killed | The server is killed |
+|---|--:|--:|--:|--:|
+| Three keepers | 20 | 49 | 25 | 2,128 |
+| Four | 21 | 52 | 24 | 2,124 |
+
+**We have not shown 1 ms for a name and 2 ms for a small file.** That needs an idle machine, and these runs had none, nor RADOS or S3.
+
 ## On separate machines
 At full size a sync took 0.5 ms, and an append 6 to 12, with a 99th percentile of 33 to 65. Each of these came from those runs.
 
