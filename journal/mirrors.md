@@ -80,7 +80,7 @@ Three rounds each, with 100 files a directory unless it says otherwise.
 | `restore` | 28 (16) | 280 (172) | 93 (127) |
 | The most memory, GB | 0.8 | 1.3 | 0.7 |
 
-The restored trees of a million and of ten million files were equal to their snapshots, by `find` and `cksum` through a mount. The last column's `restore` is from before the first mend below.
+The restored trees of a million and of ten million files were equal to their snapshots, by `find` and `cksum` through a mount. The last column's `restore` is from before the first mend below. Its trees were not compared, since `find` in a snapshot's directory of a million names had not ended after five minutes. One of 22,000 names was equal.
 One file of 600 MiB, through TLS and a gateway, was mirrored in 2.8 s and restored in 3.8 s.
 
 ## What went wrong
