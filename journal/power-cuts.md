@@ -1,6 +1,6 @@
 # Do keepers keep every answer through cuts of power?
 
-One machine cannot drop what has not been synced, so this took twelve: three keepers, three servers, three daemons of RADOS, a gateway, the monitor, and one of clients, which kept its power. It cost 13 core-hours.
+One machine cannot drop what has not been synced, so this took twelve: three keepers, three servers, three daemons of RADOS, a gateway, the monitor, and one of clients, which kept its power. It cost 11 core-hours.
 The tester had not written the keepers. A cut kills a machine's programs without closing their connections, and drops the writes that they had not synced. It tears no block of 4 KiB, and keeps direct writes, which are most of Ceph's.
 
 Two loads ran. One was the independent check, on four mounts and two library clients. The other was twelve threads that made, synced, renamed and removed names on all three shards, while directories moved every 2 s.
@@ -31,5 +31,7 @@ After 4de012d0, which changed when members are left out, 14,444 more answers hel
 ## What it found
 - **Four of the check's calls passed their bound of 4 s,** by up to 3 s, all soon after a fault was mended. With no fault, a rename across shards took 442 ms at p50, where a `mkdir` took 22, and the check's saves took up to 10.5 s (H1741).
   We take it that each step of a transaction waited for a slow store. We did not measure that.
-- **While shards waited only for a keeper, `status` first said that the store was unavailable,** and to mend it (P1740).
+- **While shards waited only for a keeper, `status` first said that the store was unavailable,** and to mend it (P1740). 8e7c4d39 mended that.
 - The last row waits although one keeper never stopped. That is as documented: a restarted keeper cannot know that its disk is no older copy.
+
+[The night at full size](where-the-time-goes.md#the-cuts-of-power) also had a server, a keeper and a machine of the store lose power.

@@ -1,5 +1,7 @@
 # Where does the night's time go at full size?
 
+At 87fee72d, with two billion files, the night finishes with no wrong answer, but **a task waits 5.3 s at p50 and 26 s at p99, against a limit of 45 ms.** [The third table](#the-third-table) has that run, and the first two how it came about.
+
 ## The questions
 1. No build without witnesses, and none with keepers, had run with 4,300 clients and 24 servers. What do tasks wait for there, which machines are full, and why are the last ones last?
    One machine is full at [a seventh of the steady rate](full-size.md), so it cannot say.
@@ -41,7 +43,7 @@ The limit takes the figures in bold, and a client that guesses perfectly and com
 A wave of 3,500 tasks a second reads at most 5.6 GB/s, or 117 MB/s from each gateway, so no link need be full. Tasks come on a timetable, so a phase can end 1.0 s after its last task is due.
 
 ## The first table
-At 34b06e97, which is release 0.3.0 with keepers, before any of the changes below. It cost 184 core-hours. **200 million files** were really created, and no answer was wrong.
+At a369afa7 with the table of tasks added, which is release 0.3.0 with keepers, before any of the changes below. It cost 184 core-hours. **200 million files** were really created, and no answer was wrong.
 
     night --dial-early --clients 4300 --tasks-per-second 700 --seconds 60 --warm-up 40 --client-cache-mib 96 --patience 45
 
@@ -94,7 +96,7 @@ Servers were computing for 14% of the time, sending for 5, waiting for 65, and h
 - `scripts/ceph-bundle` failed for want of a program that nothing uses any more, and `scripts/farm check` did not tell the check where `baton` is.
 
 ## The second table
-With the changes up to the mend of H226 and its threads for handshakes, appends that overlap (4de012d0), and fewer guesses after a crowd (743d78a4). These were new machines, with no files but the night's. It cost 119 core-hours.
+At 13467a6c, with the mend of H226 and its threads for handshakes, appends that overlap (4de012d0), and fewer guesses after a crowd (743d78a4). These were new machines, with no files but the night's. It cost 119 core-hours.
 
 | The main job | |
 |---|---|
@@ -123,3 +125,70 @@ The three changes came together, so each one's gain shows only in its own counte
 | New connections a second at the median server, in the waves | 2,100 to 2,300 | 160 to 310 |
 | New segments a second; shards that commit through the store | 6 to 26; up to 11 | 0 to 1.7; up to 1 |
 | MB that gateways sent for a task, after the first 30 s | 4.6 to 21 | 3.2 to 6.9 |
+
+## The third table
+**2,000,000,000 files** were really created, at 23355c48, and 20 million have 512 bytes of data. All servers and keepers were then killed, and started again as 87fee72d. That also sends an overloaded server fewer copies, expires no hold whose link waits unread, and has the balancer take such a server for full.
+These were new machines again, with one more for the independent check. It cost 367 core-hours. Each column is one run, and **none had a wrong answer or an error.**
+
+| | The limit | **The main job** | With three cuts of power | Pushed: 1,400 tasks a second, for 20 s after 15 | 8 clients, 6 a second |
+|---|---|---|---|---|---|
+| A task's wait: p50; p99, ms | 45 | **5,308; 26,345** | 10,551; 43,516 | 19,399; 65,536 | 168; 455 |
+| The mounts' | | 10,486; 26,345 | 14,418; 42,205 | 15,663; 42,205 | |
+| The last task ended, s after the last was due | 1.0 | 33 | 39 | 62 | 1.0 |
+| Unfinished; takeovers | | 0; 0 | 0; 8 | 604; 0 | 0; 0 |
+| The longest `fsync`; publish; pause of a move, ms | | 8,421; 10,924; 1,069 | 20,016; 35,188; 4,473 | 5,949; 20,705; 1,948 | 156; 161; 210 |
+| Machines done: half; 90%; last, s. The cold start (6 s) | 7.0 | 10.9; 17.5; 40.0 | 10.1; 13.3; 74.7 | 13.9; 19.5; 43.3 | |
+| Warm-up (34 s) | 35.0 | 35.7; 37.2; 79.3 | 35.8; 36.7; 122 | | |
+| Steady (10 s) | 11.0 | 22.3; 27.8; 73.7 | 12.7; 30.9; 89.9 | | |
+| The first wave (5 s, or 1.7 when pushed) | 6.0 | 16.8; 26.5; 67.4 | 32.4; 37.4; 82.4 | 48.5; 54.3; 77.2 | |
+| Steady (25 s) | 26.0 | 37.0; 43.1; 76.1 | 63.1; 64.8; 81.2 | | |
+| The second wave | 6.0 | 15.7; 19.6; 50.8 | 49.6; 50.0; 55.9 | 38.8; 46.1; 67.6 | |
+| Steady (15 s) | 16.0 | 16.9; 18.0; 48.3 | 34.6; 35.4; 53.5 | | |
+| The median task's wait: before the waves; in the first; in the second, ms | 45 | 695; 9,092; 7,279 | 625; 4,993; 23,456 | 1,605; 21,412; 18,653 | 154; 161; 236 |
+| A task's steps: p50; p90; longest, ms. Software | 0 | 99; 6,520; 46,934 | 27; 270; 46,836 | 9,241; 40,259; 72,809 | 1.7; 30; 82 |
+| Scene | 9 for both | 850; 6,225; 24,498 | 4,264; 27,274; 41,289 | 276; 7,092; 24,246 | 10; 32; 75 |
+| Textures | | 379; 2,161; 24,156 | 265; 1,377; 34,871 | 427; 2,803; 27,978 | 2.3; 39; 166 |
+| Output | 36 | 486; 2,333; 29,340 | 599; 5,099; 48,340 | 440; 2,435; 24,823 | 129; 253; 361 |
+| Single calls: p50; p99, ms. A lookup that no cache answers | 1.9 | 7.3; 4,948 | 9.3; 12,714 | 4.3; 15,073 | 3.4; 17 |
+| Such a read | 1.9 | 17; 2,097 | 15; 2,081 | 21; 8,389 | 7.3; 54 |
+| A create | 4.1 | 38; 510 | 37; 836 | 28; 709 | 12; 60 |
+| An `fsync` | 11.4 | 109; 1,262 | 108; 1,008 | 100; 1,376 | 44; 117 |
+| In the servers, in the first wave: a request; an append; a keeper's sync | | 5.8; 2,097 and 5.8; 93 and 0.5; 4.1 | | | |
+| What the best 90% waited for, mean ms: lookups; reads; creates and rename; `fsync`; other writes; a late start | | 2,542; 1,316; 514; 156; 101; 8 | 7,265; 1,285; 1,172; 176; 616; 15 | 9,223; 5,601; 714; 160; 461; 3,251 | 10; 24; 86; 46; 4; 1 |
+| Up to the first wave's 90%: computing; sending; on disk; waiting; stolen, %. Servers | | 18; 11; 0; 53; 18 | 17; 11; 0; 49; 23 | 18; 11; 0; 50; 21 | |
+| Keepers' machines | | 22; 12; 7; 44; 16 | 20; 11; 7; 53; 10 | 19; 11; 6; 48; 16 | |
+| The rest of the store | | 19; 11; 2; 55; 14 | 17; 10; 2; 55; 16 | 16; 9; 1; 57; 16 | |
+| Gateways | | 17; 18; 0; 53; 12 | 14; 15; 0; 58; 13 | 17; 17; 0; 50; 15 | |
+| Library clients | | 28; 13; 0; 44; 16 | 25; 11; 0; 49; 15 | 25; 12; 0; 47; 16 | |
+| Mounts | | 49; 8; 10; 12; 21 | 39; 6; 8; 17; 30 | 36; 6; 16; 30; 13 | |
+| Why the last 1% were last | | Slower machines: 89% were on three of clients, of which the hosts took 54 to 63%. They waited in reads | Waiting for others: 58% were due in one second, while `assets` was on a slow server. 41% were on one slow machine | All were on three machines of clients, of which the hosts took 53 to 61% | Creates |
+
+The three tables are of three sets of machines, and one slow server decides a run. So they show that the collapse and the errors went, but not that the median rose from 3.8 s to 5.3 because of the code.
+All are far worse than [the 0.5 s of release 0.2.1](full-size.md), whose clients shared dialers and had witnesses, and whose servers had 8 cores. We did not run that release here.
+
+### The cuts of power
+In the first wave, at 51 to 53 s, the server of one of its shots, a keeper's machine and another of the store lost power. They were started again 8 s later. The shard was served again 2.3 s after the cut. The audit found all that the tasks had written.
+The worst waits came later, with no fault. At 82 s `assets` was moved to a server of which the host then took 57%. That one lost its shard while it lived, to a server that was as slow, and the shard changed hands five times in 23 s.
+
+**The independent check ran beside this night, and gave no verdict.** We set the clocks for the next run while its audit was being recorded, and the judge refuses a clock that goes back. We had not kept its history.
+
+### The fill, and other loads
+| | |
+|---|---|
+| The fill | **1,086 s.** Its 27,400 CPU-seconds on the servers would be 190 s of their cores, but 1,140 of one thread each. Half of the streams were done at 940 s and 90% at 1,019. A call of 100 files took 235 ms, and the slowest 1% 786 |
+| Its machines: computing; sending; on disk; waiting; stolen, % | Servers 21; 7; 0; 59; 13, with most shards' threads full. The store 32; 14; 3; 36; 15. The last servers had more work, not slower machines. Parts traded places 173 times, and a loop of `baton move` kept two on each server |
+| Cold lookups, of which 95 to 99% loaded a page | **25,000 a second,** twice, with a p99 of 5 to 6 s for 32. Each time one daemon's disk was 86 to 97% busy, a different one, and the median 13%. We take it that the calls in flight gathered there. Release 0.2.1 made 193,000, and we have not ruled out a regression |
+| `fanout --clients 10000 --seconds 8 --warm-up 10 --patience 10` | **Failed.** The one write took 20 s, and 4,138 readers were unfinished. The root's server lost its shard twice while it lived. Those clients did not dial early |
+| `flush-move --clients 2000 --rest-ms 100 --seconds 8` | The longest pause was 837 ms, and the longest `fsync` 2,157 against 345 without moves |
+
+The fill had one takeover, of a server that could not reach the store.
+
+## What stands in the way
+The main job is 118 times its limit, and 8 clients 3.7 times. Machines wait half of the time, so the answer is in how they coordinate. In order of what each costs:
+
+1. **Every task needs the one thread that has `assets`, and the one that has `software`.** In each wave 3,800 to 8,900 requests waited in that one shard, while the median server was half idle, and the median scene step rose from 0.12 s to 4 or 6.
+   Such a shard took four to ten messages for each request. A publish takes an asset back from 2,000 to 4,000 readers, who then all ask again. Writers waited out a lease 1,357 times in that night, of 800 sessions, where 40 clients ail on purpose.
+   Moving the directory only moves the queue. It needs several servers to answer for one directory that is mostly read, or a publish that sends the new value with the revocation.
+2. **Data.** Gateways still sent 3 to 9 MB for a task that asks for 1.6, and 18 MB for a cold one. The clients on the slowest machines could not keep up with that, and are the last 1%.
+3. **A slow server is still given work,** by the night's own moves and by takeovers, and can still lose its shard while it lives.
+4. **Six commits in turn** took 12 ms each on the idle farm and 38 under load, against 4.1. A keeper's sync is 0.5 ms of that.
