@@ -178,7 +178,7 @@ The worst waits came later, with no fault. At 82 s `assets` was moved to a serve
 | The fill | **1,086 s.** Its 27,400 CPU-seconds on the servers would be 190 s of their cores, but 1,140 of one thread each. Half of the streams were done at 940 s and 90% at 1,019. A call of 100 files took 235 ms, and the slowest 1% 786 |
 | Its machines: computing; sending; on disk; waiting; stolen, % | Servers 21; 7; 0; 59; 13, with most shards' threads full. The store 32; 14; 3; 36; 15. The last servers had more work, not slower machines. Parts traded places 173 times, and a loop of `baton move` kept two on each server |
 | Cold lookups, of which 95 to 99% loaded a page | **25,000 a second,** twice, with a p99 of 5 to 6 s for 32. Each time one daemon's disk was 86 to 97% busy, a different one, and the median 13%. We take it that the calls in flight gathered there. Release 0.2.1 made 193,000, and we have not ruled out a regression |
-| `fanout --clients 10000 --seconds 8 --warm-up 10 --patience 10` | **Failed.** The one write took 20 s, and 4,138 readers were unfinished. The root's server lost its shard twice while it lived. Those clients did not dial early |
+| `fanout --clients 10000 --seconds 8 --warm-up 10 --patience 10` | **Failed.** The one write took 20 s, and 4,138 calls were unfinished. One server lost its shard twice while it lived. Those clients did not dial early |
 | `flush-move --clients 2000 --rest-ms 100 --seconds 8` | The longest pause was 837 ms, and the longest `fsync` 2,157 against 345 without moves |
 
 The fill had one takeover, of a server that could not reach the store.
