@@ -52,6 +52,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Levels](levels.md) | Freezing the stored format, raising a cluster's level, and negotiating the wire |
 | [A rolling upgrade](rolling-upgrade.md) | A farm that upgrades while it renders |
 | [Snapshots](snapshots.md) | Versions in a directory's own pages, and one cut across all shards |
+| [Mirrors](mirrors.md) | Finding what has changed between two snapshots, and a copy that stands alone |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 
