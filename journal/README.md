@@ -168,6 +168,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
 | [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
+| [The tests with keepers, reviewed](review-of-tests-with-keepers.md) | Which changes are too loose, and what would mend them |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
 | [A shorter manual](shorter-manual.md) | Where 20,000 words went |
