@@ -1,6 +1,7 @@
 """Starting, stopping, copying and adopting stores."""
 import contextlib, errno, fcntl, glob, json, os, signal, socket, struct, subprocess, tempfile, time
 from harness import BATON, background, get, put, run
+from helpers.processes import wait_until
 
 SPLIT = ("--store", "{dir}/meta,data={dir}/data")
 WRITE_BACK = 13  # A changed directory is written to its pages after 10 s.
@@ -153,9 +154,14 @@ def refuse_log(c, shard):
 
 
 def commits(c):
-    """How many records the logs have had, since each is sent to the keepers."""
-    keepers = json.loads(said(c, "keepers", "list", c.dir, "--json")[1])["keepers"]
-    return max(it["status"]["contents"]["appends"] for it in keepers if it["status"])
+    """How many records the logs have had, since each is sent to the keepers. It waits until that is so."""
+    def is_counted():
+        report.update(json.loads(said(c, "status", "--json")[1]))
+        return report["logs"] and report["keepers"] and all(it["replication"]["members"] for it in report["logs"]) and all(it["status"] for it in report["keepers"])
+
+    report = {}
+    assert wait_until(is_counted, 60), "the logs do not commit through the keepers"
+    return max(it["status"]["contents"]["appends"] for it in report["keepers"])
 
 
 def settle_on_pages(c, mount=None):

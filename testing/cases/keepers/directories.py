@@ -1,5 +1,5 @@
 """What `baton up` does with its keepers when a directory and a store meet that do not belong together."""
-import glob, os, shutil
+import glob, os, shutil, tempfile
 from harness import case, get, put, run
 from helpers.commands import command, must
 from helpers.keepers import SERVERS, commits_through, status
@@ -8,7 +8,9 @@ from helpers.stores import back_up, put_back
 
 @case("--store", "{dir}-store", bug="R1")
 def new_directory_for_a_store_whose_keepers_are_gone(c):
+    empty_disks = tempfile.mkdtemp(dir=os.readlink(c.dir + "/keepers"))
     put(c.a + "/frame", b"synced"), must(c, "down", c.dir), shutil.rmtree(c.dir)
+    os.mkdir(c.dir), os.symlink(empty_disks, c.dir + "/keepers")
     code, words = command(c, "up", c.dir, "--store", c.dir + "-store")
     if code == 0 or "--trust-store" not in words:
         return f"with only empty keepers `up` says: {words}"

@@ -1,5 +1,5 @@
 """`baton mount --replace`: two processes serve one path, and programs take them for one."""
-import fcntl, mmap, os, signal, sqlite3, subprocess, sys, urllib.request
+import fcntl, mmap, os, signal, sqlite3, subprocess, sys
 from harness import BATON, CLONE_NEWNS, background, case, child, error_of, get, libc, put, run
 from helpers.commands import beside, content
 from helpers.constants import PAGE
@@ -176,7 +176,8 @@ def replacement_gets_no_port_or_cache(c):
     replace(c, "newer", *options)
     has_cache = lambda: any(f" {c.pid('newer')} " in it and f":{os.stat(cache + '/blocks').st_ino} " in it for it in get("/proc/locks").decode().splitlines())
     has_port = lambda: f"pid={c.pid('newer')},".encode() in subprocess.check_output(["ss", "-ltnp", "src", port])
-    if not wait_until(lambda: has_cache() and has_port(), 60) or urllib.request.urlopen(f"http://{port}/health").status != 200:
+    is_well = lambda: subprocess.call(["curl", "-fs", "--noproxy", "*", "-o", os.devnull, f"http://{port}/health"]) == 0
+    if not wait_until(lambda: has_cache() and has_port() and is_well(), 60):
         return "the new mount has not taken over the port and the cache"
     os.close(busy)
 

@@ -121,12 +121,7 @@ impl Builder {
             self = self.keepers(0);
         }
         let cluster = self.prepare();
-        // On a disk that all tests share, syncs are so late that commits would go through the store.
-        if rustix::process::geteuid().is_root() {
-            let mut mount = Command::new("mount");
-            mount.args(["--mkdir", "-t", "tmpfs", "none"]).arg(cluster.dir.join("keepers"));
-            assert!(mount.status().unwrap().success());
-        }
+        cluster.keep_rings_in_memory();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
         let options = sizes.iter().chain(&self.options).map(String::as_str);
         if let Err(complaint) = cluster.up_with(options) {
@@ -156,6 +151,15 @@ impl Cluster {
 
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// On a disk that all tests share, keepers sync so late that commits would go through the store.
+    pub fn keep_rings_in_memory(&self) {
+        if rustix::process::geteuid().is_root() {
+            let mut mount = Command::new("mount");
+            mount.args(["--mkdir", "-t", "tmpfs", "none"]).arg(self.dir.join("keepers"));
+            assert!(mount.status().unwrap().success());
+        }
     }
 
     pub fn mount(&self, number: usize) -> PathBuf {

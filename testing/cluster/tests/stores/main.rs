@@ -264,7 +264,7 @@ fn a_metadata_store_that_is_away_for_longer_than_the_leases_costs_only_time() {
 }
 
 #[test]
-fn what_keepers_confirm_while_the_metadata_store_is_away_outlives_every_server() {
+fn a_sync_with_keepers_and_no_metadata_store_outlives_every_server() {
     let (cluster, store) = Halves::start(3);
     let mut file = File::create(cluster.mount(0).join("plate")).unwrap();
     file.write_all(b"one").unwrap();

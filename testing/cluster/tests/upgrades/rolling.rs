@@ -43,6 +43,7 @@ fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
         step();
         job.check(cluster);
     };
+    cluster.keep_rings_in_memory();
     let add_keepers = || farm.command(this, &["up", dir, "--keepers=3"]);
     let await_segments = || {
         eventually("every log commits through three keepers", || {

@@ -386,6 +386,7 @@ fn resign_just_after_a_takeover(log: Log) {
             timed(file.read(0..4)).await
         };
         let (left, took) = futures::join!(leave, read);
+        assert!(took < READ_LEASE / 4 + secs(1), "the read waited for a lease: {took:?}");
         assert!(took < READ_LEASE / 4, "the read took {took:?}");
         Fault::all([killed, left]).heal();
     });

@@ -191,6 +191,15 @@ fn flush_move_2000_clients_and_half_of_them_sync() {
 }
 
 #[test]
+fn moves_at_most_double_a_sync_on_keepers() {
+    let [[still, ..], [moving, ..]] =
+        [Twist::NoMoves, Twist::Plain].map(|it| flush_move(Log::Keepers, it));
+    baton_known_bugs::expect_failure("P1632", "moves take a sync", || {
+        assert!(moving <= 2 * still, "moves take a sync from {still:?} to {moving:?}");
+    });
+}
+
+#[test]
 fn flush_move_while_the_exporter_or_the_importer_is_killed() {
     let [_, longest, _] = flush_move(Log::Keepers, Twist::ServersKilled);
     assert!(longest < 2 * READ_LEASE + secs(2));

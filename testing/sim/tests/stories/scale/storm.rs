@@ -111,7 +111,8 @@ impl Storm {
             subtrees: self.total(|status| status.subtrees.len() as u64),
             capabilities: self.total(|status| status.capabilities),
             checkpoint_bytes: store.list("snap/").iter().map(|(_, bytes)| *bytes as u64).sum(),
-            log_records: (store.list("log/").len() + store.list("run/").len()) as u64,
+            // The shard weighs a run so.
+            log_records: (store.list("log/").len() + 16 * store.list("run/").len()) as u64,
         }
     }
 }
