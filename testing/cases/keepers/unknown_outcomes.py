@@ -19,7 +19,10 @@ def change_that_was_logged_as_its_server_died(c):
     assert run("umount", "-l", index) == 0
     claim = get(path := c.dir + "/store/shard/0+")
     put(path, bytes(len(claim))), background(c.baton, "up", c.dir)
-    assert within(PATIENCE, os.stat, c.a + "/late/missing") == "EIO"
+    # Until its read lease ends, the mount may know by itself that the name is missing.
+    answers = []
+    wait_for(lambda: answers.append(within(PATIENCE, os.stat, c.a + "/late/missing")) or answers[-1] != "ENOENT", PATIENCE)
+    assert answers[-1] == "EIO", f"a lookup gives {answers[-1]}"
     assert within(PATIENCE, os.mkdir, c.a + "/late/refused") == "EIO", "a change that nobody can have made waits"
     put(path + ".repaired", claim), os.rename(path + ".repaired", path)
     caller.join(PATIENCE)
