@@ -79,8 +79,39 @@ They would save 180 requests and 20 to 30 ms. We looked for a sound form again.
 ## Why ACLs are still asked for
 `FUSE_POSIX_ACL` is fixed when a mount starts, and an `ENOSYS` for extended attributes lasts as long as it does. So a mount that has done without could never honour a first `setfacl`, which must work by default. A setting of the file system would save 86 requests, but only for whoever changes it.
 
+## Beside the peers
+`c03e9306` and `84bbf238` ran in turn, three times each, with default options and seed 1, and the peers after each run of the second. The first has no keepers by default. The machine was otherwise idle, but in the last round its host took much processor time, which shows flat out.
+
+| The cold night, ms | p50 | p99 | Software; scene; textures; output, in the first run | FUSE requests | The mounts' CPU, s |
+|---|---|---|---|---|---|
+| `c03e9306` | 285, 218, 257 | 557, 346, 393 | 41; 9; 29; 177 | 668, 668, 675 | 24.8, 21.8, 23.9 |
+| **`84bbf238`** | 125, 121, 129 | 197, 191, 211 | 31; 7; 25; 56 | 655, 652, 654 | 21.0, 20.9, 21.5 |
+| MooseFS | 163, 156, 150 | 328, 217, 208 | 103; 7; 24; 26 | | |
+| JuiceFS | 202, 211, 210 | 397, 643, 317 | 140; 8; 21; 26 | | |
+
+| 1,200 tasks within 2 s; seconds | p50 | The longest |
+|---|---|---|
+| `c03e9306` | 4.4, 4.4, 4.3 | 7.2, 6.9, 6.8 |
+| **`84bbf238`** | 2.4, 2.5, 4.6 | 3.9, 4.3, 6.6 |
+| MooseFS | 6.5, 5.9, 9.0 | 11.9, 10.8, 16.4 |
+| JuiceFS | 7.9, 8.4, 10.3 | 10.5, 10.8, 12.8 |
+
+batonfs gave no wrong answer. In the cold night MooseFS gave 35 each time, and JuiceFS 40 to 42.
+
+| Target | Reached, by the medians |
+|---|---|
+| p99 at most half of the better peer's | 0.91, and the ranges overlap |
+| p50 at most a third | 0.81 |
+| Three times the tasks, flat out | About twice. That is an estimate from the longest wait, the 2 s of arrivals and a task's second of computing |
+| Everyday work in half the time | 1.75 times as long: 17.0 s against 9.7, for `git bigdir bigfile` in one run. Removing 3,000 files takes six times MooseFS's time |
+
+**The p50's gain is that of keepers.** `c03e9306` with keepers had 109 to 121 on another such machine, so nothing else shows at the median. Its p99 was 317 to 334 there. Software's p99 fell from 120 to 127 ms to 66 to 80.
+
+One program's changes on RADOS with keepers and TLS took, in ms at p50 and p99 in one run: an empty file 1.54 and 3.1; one of 1 kB 2.85 and 5.1, or 3.00 and 6.6 with `fsync`; a rename 1.53 and 3.2; an unlink 1.10 and 2.6; a `mkdir` 1.08 and 2.3; 200 kB with `fsync` 8.84 and 15.7.
+
 ## What stands in the way
 - **Reads take 57 ms of the median,** in about 620 requests of which each answers something that only we can know. That alone is above the target of 54.
 - **Output takes as long,** nearly all of it in commits that follow each other.
 - **Flat out, one directory's lock is the limit.** Linux holds it through a create's lookup and commit, so a mount adds about 300 names a second to a shot's frames. With 1,200 tasks in 3 s, output's p99 was 2.9 s of the task's 3.5, and each mount used one core.
+- **A path through `.snapshot`** asks for every step. Reading 763 files there takes 12,300 requests, against 6,200 in the live tree.
 - **A cold `ls -l`** takes one `GETATTR` and one `GETXATTR` for each file, for the reasons above. **A cold tile** takes two requests and one round trip to a gateway, where JuiceFS reads its store directly.
