@@ -139,10 +139,16 @@ def end_of_log(metadata):
     return lambda folder: [os.unlink(record) for record in records(folder)[kept:]]
 
 
+def make_read_only(folder, prefix=()):
+    """In one step. `mount --bind -o ro` takes two, and fails if a server opens a file for writing between them."""
+    with tempfile.TemporaryDirectory() as aside:
+        subprocess.check_call([*prefix, "sh", "-ec", 'mount --bind -o ro "$0" "$1"; mount --bind "$1" "$0"; umount "$1"', folder, aside])
+
+
 def refuse_log(c, shard):
     """The store on the small tmpfs refuses to write one shard's log, until the function that this returns is called."""
     if not (index := index_of(c.small + "/store", shard)):
-        assert run("mount", "--bind", "-o", "ro", log := f"{c.small}/store/log/{shard}", log) == 0
+        make_read_only(log := f"{c.small}/store/log/{shard}")
         return lambda: subprocess.check_call(["umount", "-l", log])
     # A swap may replace the file between its opening and the change of its flags.
     while True:

@@ -3,14 +3,14 @@ import os, signal
 from harness import background, case, error_of, get, put, run
 from helpers.keepers import KEEPERS, kill, ring
 from helpers.lab import PATIENCE, wait_for
-from helpers.stores import within
+from helpers.stores import make_read_only, within
 
 
 @case("--servers", "1", "--mounts", "1", "--read-lease", "1s", bug="U16")
 def change_that_was_logged_as_its_server_died(c):
     os.mkdir(c.a + "/early"), os.mkdir(c.a + "/late"), os.listdir(c.a + "/early")
     # Neither all members nor the store can commit it. On a busy machine no member may get it, which must be judged right too.
-    assert run("mount", "--bind", "-o", "ro", index := c.dir + "/store/index", index) == 0
+    make_read_only(index := c.dir + "/store/index")
     c.signal(KEEPERS[0], signal.SIGSTOP)
     errors = []
     caller = background(lambda: errors.append(error_of(os.mkdir, c.a + "/early/unanswered")))

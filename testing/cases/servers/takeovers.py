@@ -2,7 +2,8 @@
 import glob, os, signal, time
 from harness import busy_core, case, child, demote, error_of, get, libc, put, run, threads_of
 from helpers.constants import IN_MEMORY
-from helpers.lab import ALONE, Lab, PATIENCE, append_and_sync, ask, at_home, create, outcome, restart_with, sh, wait_for
+from helpers.lab import ALONE, Lab, PATIENCE, append_and_sync, ask, at_home, create, outcome, restart_with, wait_for
+from helpers.stores import make_read_only
 
 
 @case(*ALONE, bug="H9")
@@ -56,8 +57,7 @@ def one_server_alone_is_refused_its_log(c):
     lab = Lab(c)
     lab.up(server=lambda name: lab.server(name, apart=name == "server-1"))
     lab.mkdir("/d", "server-1")
-    log = lab.store + "/log/1"
-    sh(f"nsenter --mount --target {c.pid('server-1')} mount --bind -o ro {log} {log}")
+    make_read_only(lab.store + "/log/1", ("nsenter", "--mount", "--target", str(c.pid("server-1"))))
     for number in range(80):
         if (wrong := outcome(os.mkdir, f"{c.a}/d/{number}")) and number >= 40:
             return f"one server of three is refused its log, which the others may write, and after 4 s a change still {wrong}"
