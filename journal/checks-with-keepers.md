@@ -32,6 +32,8 @@ We first resealed each forged record at the first level. A record's level tells 
 ## After the last change of the product
 | Check | Result |
 |---|---|
+| `make test` | 2,856 of 2,857, and after the mends above 2,858 of 2,858, in 15 minutes without its build |
+| The short cases of each file that changed, 48 side by side | 936 runs passed. One case in an emulated kernel was drawn by mistake, and met that run's limit of a minute |
 | The reports' black box, unchanged, with default options | **It never starts.** It runs `baton down`, and then starts all processes by hand but the keepers, which it does not know |
 | The same, with `--keepers 0`, seed 24011 | Kept: 94,996 operations, 17 faults |
 | The same, with keepers added to the two lists of what it starts, seeds 24022 and 24023 | Kept: 207,946 operations, 37 faults. It strikes no keeper |
