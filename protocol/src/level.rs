@@ -18,7 +18,8 @@ impl Level {
     pub const L15: Level = Level(15);
     pub const L16: Level = Level(16);
     pub const L17: Level = Level(17);
-    pub const NEWEST: Level = Level::L17;
+    pub const L18: Level = Level(18);
+    pub const NEWEST: Level = Level::L18;
     /// The last that needs no keepers. A cluster goes no further unless it is given some.
     pub const WITHOUT_KEEPERS: Level = Level::L16;
     /// Stands for the next level in tests, and no release will ever have it. Each value that is sealed

@@ -120,7 +120,10 @@ impl KeeperOrders {
             }
             let cluster = Cluster::of(identity.clone(), superblock.leases);
             let dialer = Dialer::knowing(cluster, &[], Some(self.credential.clone()));
-            upgrade::run_with_keepers(&**store, &dialer, Level::L17, &planned.keepers).await?;
+            // An adopted copy keeps its level, so that its earlier release can still serve it.
+            let level =
+                if superblock.level.has_keepers() { superblock.level } else { Level::NEWEST };
+            upgrade::run_with_keepers(&**store, &dialer, level, &planned.keepers).await?;
         }
         let is_larger = names_in(&Roster::update(&**store, list).await?).len() > earlier.len();
         if is_larger && !is_first {

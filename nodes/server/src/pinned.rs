@@ -48,8 +48,10 @@ fn a_released_wire_is_frozen() {
         .root::<baton_keeper::ToKeeper>("to a keeper")
         .root::<baton_keeper::FromKeeper>("from a keeper")
         .root::<problems::Report>("report");
-    // The oldest wire may only gain variants.
-    let changed = wire.changed_since(&format!("wire-{}", codec::OLDEST_WIRE_VERSION));
-    assert!(changed.is_empty(), "{changed:#?}");
+    // The older wires may only gain variants.
+    for older in codec::OLDEST_WIRE_VERSION..codec::WIRE_VERSION {
+        let changed = wire.changed_since(&format!("wire-{older}"));
+        assert!(changed.is_empty(), "wire {older}: {changed:#?}");
+    }
     wire.assert_pinned_once_begun(&format!("wire-{}", codec::WIRE_VERSION));
 }

@@ -52,7 +52,7 @@ def up_on_an_older_store_says_so_and_leaves_no_server(c):
 @case("--servers", "1", "--mounts", "0", bug="R1")
 def only_a_store_that_has_never_been_served_gains_keepers_unasked(c):
     must(c, "down", c.dir)
-    for name, is_served, level in ("fresh", False, 17), ("served", True, 16):
+    for name, is_served, level in ("fresh", False, 18), ("served", True, 16):
         must(c, "format", store := f"{c.dir}-{name}"), shutil.rmtree(c.dir)
         if is_served:
             must(c, "up", c.dir, "--store", store, "--mounts", "0", "--keepers", "0"), must(c, "down", c.dir), shutil.rmtree(c.dir)

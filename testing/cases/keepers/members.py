@@ -24,7 +24,7 @@ def gaining_keepers(c):
     must(c, "up", c.dir, *WITH_KEEPERS)
     if not wait_for(lambda: not problems(c, "no_keepers"), PATIENCE):
         return "status still says that there are no keepers"
-    if not commits_through(c) or status(c)["level"] != 17:
+    if not commits_through(c) or status(c)["level"] != 18:
         return f"the logs have not gone over to the keepers: {status(c)['logs']}"
     if wrong := load.symptom("with the first keepers"):
         return wrong

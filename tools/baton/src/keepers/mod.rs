@@ -32,7 +32,7 @@ enum Verb {
     },
     /// Add keepers that are running, or give listed ones new addresses
     #[command(
-        after_help = "The first ones must be on three machines. They raise the level to 17, which \
+        after_help = "The first ones must be on three machines. They raise the level to 18, which \
         needs every server and gateway running this release, and cannot be undone.\n\nExample:\n  \
         baton keepers add rados://batonfs mon-a=10.0.0.21:7440 mon-b=10.0.0.22:7440 mon-c=10.0.0.23:7440"
     )]
