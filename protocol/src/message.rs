@@ -75,6 +75,8 @@ use crate::{
 pub const MESSAGE_MAX: usize = 4 << 20;
 /// The most capabilities in [`Request::handled`]. A rename, which has the most, has six.
 pub const HANDLED_MAX: usize = 16;
+/// The number of a revocation for which nobody waits, since its client's lease had ended. An answer is ignored.
+pub const UNAWAITED: u64 = 0;
 
 /// A right to cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -316,13 +318,14 @@ pub enum ToClient {
     Greeting(Greeting),
     /// A fresh reading of the shard's clock, sent ahead of each `Error::Overdue`.
     Clock(ForeignTick),
-    /// Follows the greeting, if the session may have missed messages here. Its unanswered revocations follow.
+    /// Comes with the greeting, if the session may have missed messages here. Its unanswered revocations follow.
     Resumed,
     Renewed {
         nonce: u64,
         lease: Duration,
     },
     Revoke {
+        /// [`UNAWAITED`] if it needs no answer.
         number: u64,
         cap: Cap,
     },
@@ -406,6 +409,9 @@ pub enum ToClient {
     /// The last message of a shard that ends without having run. No request on this link has changed anything,
     /// not even one that is still on its way. From wire 19.
     NeverRan,
+    /// So many clients are linked here that their renewals, and the revocations that those make urgent, would be most
+    /// of the shard's work. Let the lease lapse whenever nothing depends on it. From wire 20.
+    Crowded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

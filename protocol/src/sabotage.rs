@@ -22,6 +22,7 @@ defences! {
     AdoptionNamesTheMove,
     LateGrantsAreRefused,
     RevocationsReachPacks,
+    UnawaitedRevocationsArrive,
     LeasesMove,
     RevocationsMove,
     SuccessorWaits,

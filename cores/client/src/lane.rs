@@ -86,6 +86,10 @@ impl Lane {
         self.set(seq, size, Stage::Queued(place));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
     /// Whether it is on the link, or at the shard, which has said nothing of it.
     pub fn is_sent(&self, seq: Seq) -> bool {
         matches!(self.requests.get(&seq), Some((_, Stage::Sent)))

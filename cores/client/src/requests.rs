@@ -585,6 +585,9 @@ impl Requests {
     }
 
     pub fn poll(&mut self, turn: &mut Turn, links: &mut Links) {
+        for (shard, _) in self.lanes.iter().filter(|(_, lane)| !lane.is_empty()) {
+            links.need(turn, *shard);
+        }
         let mut due = Vec::new();
         for (_, seq) in self.by_due.iter().take_while(|(due, _)| turn.reached(*due)) {
             let pending = self.pending.get_mut(seq).expect("only what is pending is due");

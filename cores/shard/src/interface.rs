@@ -123,7 +123,8 @@ pub struct Limits {
     pub listing_bytes: usize,
     /// A directory whose listing so many clients have is served in a pack.
     pub crowd: usize,
-    /// When more clients than this are to be told the same, only so many are unanswered at a time.
+    /// When more clients than this are to be told the same, only so many are unanswered at a time. A shard with
+    /// more links is crowded, and so is a file with more readers.
     pub notices: usize,
     /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
     pub leaves: usize,

@@ -15,9 +15,14 @@ use crate::interface::{Config, LinkId};
 
 /// A link that has so many notices is worth a packet.
 const HELD_MAX: usize = 16;
+/// A larger crowd has a wider window, up to [`WINDOWS_MAX`] times the least, so that it takes about so many round trips.
+const ROUND_TRIPS: usize = 16;
+const WINDOWS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Haste {
+    /// It matters only once its client has a lease again, so it is never worth a packet.
+    Never,
     /// Nobody waits for it, so it can wait for company.
     None,
     InTurn,
@@ -40,6 +45,8 @@ pub struct Notices {
     /// The links that have lately had their turn, and those among them that have said nothing since.
     told: VecDeque<(Tick, LinkId)>,
     unanswered: FxHashSet<LinkId>,
+    /// The most links that have been in turn at once, since none was.
+    longest_line: usize,
 }
 
 impl Notices {
@@ -55,7 +62,7 @@ impl Notices {
         if haste == Haste::AtOnce || held.is_some_and(|(_, notices)| notices.len() == HELD_MAX) {
             return Some(notice);
         }
-        if held.is_none_or(|(most, _)| *most < haste) {
+        if held.map_or(Haste::Never, |(most, _)| *most) < haste {
             let queue = if haste == Haste::None { &mut self.unhurried } else { &mut self.in_turn };
             queue.push_back((now, link));
         }
@@ -83,8 +90,11 @@ impl Notices {
         while let Some((_, link)) = self.unhurried.pop_front_if(older(timing.wait_for_company())) {
             self.in_turn.push_back((now, link));
         }
+        let (line, least) = (self.in_turn.len(), config.limits.notices);
+        self.longest_line = if line == 0 { 0 } else { line.max(self.longest_line) };
+        let window = (self.longest_line / ROUND_TRIPS).clamp(least, least * WINDOWS_MAX);
         loop {
-            let (_, link) = match self.unanswered.len() < config.limits.notices {
+            let (_, link) = match self.unanswered.len() < window {
                 true => self.in_turn.pop_front()?,
                 false => self.in_turn.pop_front_if(older(timing.notice_wait()))?,
             };

@@ -160,6 +160,11 @@ impl Timing {
         self.0.read / 2
     }
 
+    /// A read that waits for a crowd's answers is told so only after this long.
+    pub fn untold_wait(self) -> Duration {
+        self.0.read / 16
+    }
+
     /// A notice that nobody waits for gets in line only if its link has carried nothing for this long.
     pub fn wait_for_company(self) -> Duration {
         self.0.read * 3

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_net::problems::{Problems, Report};
 use baton_net::{Dialer, clock};
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
@@ -154,6 +154,11 @@ impl Host for RealHost {
             });
             let receive =
                 futures::stream::poll_fn(move |cx| receiver.poll_recv(cx).map(Result::ok));
+            let receive = receive.inspect(move |message| {
+                if let ToClient::Crowded = message {
+                    dialer.hear_of_a_crowd();
+                }
+            });
             Ok(Link { send, receive: receive.boxed() })
         })
     }

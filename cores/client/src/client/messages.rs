@@ -1,6 +1,6 @@
 //! What the shards say.
 
-use baton_protocol::message::{Cap, Reply, ToClient, ToShard};
+use baton_protocol::message::{Cap, Reply, ToClient, ToShard, UNAWAITED};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error as Refusal, Op, Outcome, Tick};
 
@@ -59,6 +59,8 @@ impl Core {
                 let asked = if is_off(Defence::LeaseFromSending) { turn.now } else { Tick(nonce) };
                 links.extend_lease(link, asked.min(turn.now), lease);
             }
+            ToClient::Revoke { number: UNAWAITED, .. }
+                if is_off(Defence::UnawaitedRevocationsArrive) => {}
             ToClient::Revoke { number, cap } => {
                 turn.stats.revocations += 1;
                 cache.revoke(cap);
@@ -67,7 +69,9 @@ impl Core {
                 self.session.pass_on_stale();
                 // Ahead of the acknowledgement, so that the writer's first flush knows of us.
                 self.files.revoked(&mut self.session, cap, link);
-                self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
+                if number != UNAWAITED {
+                    self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
+                }
             }
             ToClient::FlushRequest { id, nonce } => {
                 requests.flush_requested_by(turn, links, link.shard, id);
@@ -77,6 +81,7 @@ impl Core {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
             ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
+            ToClient::Crowded => links.crowded(turn, link.shard),
             ToClient::NeverRan => requests.forget_copies_by(link),
             ToClient::Watched { id } => self.files.watched(id, turn.now),
             ToClient::Warn { id, nonce } => turn.effects.push(Effect::Warn(id, (link, nonce))),

@@ -72,6 +72,17 @@ impl File {
         }
     }
 
+    /// Every lease on which the file may depend is needed for as long as it is open or unflushed.
+    pub fn need_leases(&self, session: &mut Session) {
+        let Session { turn, links, cache, requests, .. } = session;
+        links.need(turn, requests.map.owner(self.id));
+        for sponsor in [self.hold.as_ref().and_then(|it| it.sponsor), cache.sponsor(self.id)] {
+            if let Some(Sponsor::Link(link)) = sponsor {
+                links.need(turn, link.shard);
+            }
+        }
+    }
+
     /// Keeps the sponsor's lease renewed. If there is none that can be, a renewal of the hold finds the next.
     pub fn stay_in_touch_with_sponsor(&mut self, session: &mut Session) {
         session.stay_in_touch_with_owner(self.id);
@@ -80,6 +91,7 @@ impl File {
         match hold.sponsor {
             Some(Sponsor::Link(link)) if session.links.current(link.shard) == Some(link) => {
                 session.links.use_shard(&mut session.turn, link.shard);
+                session.links.need(&mut session.turn, link.shard);
             }
             Some(Sponsor::InTransit { until, .. }) if now + lease / 2 < until => {}
             _ if hold.renewed + lease / 4 <= now => self.renew(session),

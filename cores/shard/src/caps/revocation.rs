@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, ToClient};
+use baton_protocol::message::{Cap, ToClient, UNAWAITED};
 use baton_protocol::{Id, SessionId, Tick};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Caps;
 use crate::context::Context;
@@ -26,6 +26,8 @@ pub struct Revocation {
     began: Tick,
     /// The holders that have not answered, and until when each is waited for.
     pub waiting: FxHashMap<ClientId, Tick>,
+    /// Those that have said with their answers that they have the file open.
+    open_in: FxHashSet<ClientId>,
 }
 
 /// How much a capability has lately been in the way of changes.
@@ -35,6 +37,8 @@ pub struct Contention {
     wanted_until: Tick,
     strikes: u32,
     last: Tick,
+    /// It has been revoked from a crowd, each of whom had asked for it.
+    had_a_crowd: bool,
 }
 
 impl Contention {
@@ -54,7 +58,7 @@ impl Caps {
     ) -> Result<(), Wait> {
         let now = cx.now();
         for &cap in caps {
-            let mut is_contended = false;
+            let (mut is_contended, has_a_crowd) = (false, self.has_a_crowd(cx, cap));
             for (dropped, holders) in self.strike(cap, spare(cap)) {
                 let holders = holders.into_iter().map(|client| (client, now + Duration::MAX));
                 is_contended |= self.revoke(cx, sessions, dropped, holders.collect());
@@ -62,6 +66,7 @@ impl Caps {
             if is_contended {
                 let contention = self.contended.entry(cap).or_default();
                 (contention.strikes, contention.last) = (contention.strikes + 1, now);
+                contention.had_a_crowd = has_a_crowd;
             }
         }
         let mut relevant = caps.iter().flat_map(|cap| [*cap, Cap::Home(cap.home())]);
@@ -131,7 +136,7 @@ impl Caps {
         for cap in caps {
             if let Some(contention) = self.contended.get_mut(cap) {
                 contention.wanted_until = Tick(0);
-                if contention.strikes >= STRIKES {
+                if contention.strikes >= STRIKES || contention.had_a_crowd {
                     contention.last = now;
                 }
             }
@@ -156,6 +161,33 @@ impl Caps {
             });
         let wanted = below.filter(move |(_, it)| it.is_wanted(now)).map(|(id, _)| id);
         wanted.filter(move |id| !id.is_directory() && id.home() == home)
+    }
+
+    /// Whether a crowd has asked for this very file, and has its capability or has just lost it.
+    pub fn has_a_crowd(&self, cx: &Context, cap: Cap) -> bool {
+        matches!(cap, Cap::Inode(id) if !id.is_directory())
+            && (self.single_holders(cap).len() > cx.config.limits.notices
+                || self.contended.get(&cap).is_some_and(|it| it.had_a_crowd))
+    }
+
+    pub fn note_open(&mut self, id: Id, client: ClientId) {
+        let revocation = self.revocations.get_mut(&Cap::Inode(id));
+        if let Some(it) = revocation.filter(|it| it.waiting.contains_key(&client)) {
+            it.open_in.insert(client);
+        }
+    }
+
+    /// Whether a read of `id` should wait for a change of it. A client that keeps the file open would otherwise ask
+    /// again and again, with nothing to cache, ahead of the answers that the rest of a crowd has yet to give.
+    pub fn puts_off(&self, cx: &Context, id: Id, read: &Admitted) -> bool {
+        self.revocations.get(&Cap::Inode(id)).is_some_and(|it| {
+            it.waiting.len() > cx.config.limits.notices
+                && cx.now() - it.began < self.timing.notice_wait()
+                // Its own answer may depend on this read.
+                && !it.waiting.contains_key(&read.client)
+                && (it.open_in.contains(&read.client)
+                    || cx.state.own.holds.contains_key(&(id, read.session)))
+        })
     }
 
     /// Whether somebody from whom it has been revoked may still be using it.
@@ -204,8 +236,14 @@ impl Caps {
             client.withdraw(cap);
             cx.io.counters.revocations += 1;
             let deadline = client.lease_until().min(limit);
-            let haste = if deadline > cx.now() { Haste::InTurn } else { Haste::None };
-            client.notify(ToClient::Revoke { number, cap }, haste.among(count, &cx.config), cx);
+            let haste = match client.lease_until() {
+                _ if deadline > cx.now() => Haste::InTurn,
+                until if until > cx.now() => Haste::None,
+                _ => Haste::Never,
+            };
+            let haste = haste.among(count, &cx.config);
+            let number = if haste == Haste::Never { UNAWAITED } else { number };
+            client.notify(ToClient::Revoke { number, cap }, haste, cx);
             if deadline > cx.now() {
                 let latest = waiting.entry(id).or_insert(deadline);
                 *latest = deadline.max(*latest);
@@ -213,7 +251,8 @@ impl Caps {
         }
         if !waiting.is_empty() {
             self.by_number.insert(number, cap);
-            self.revocations.insert(cap, Revocation { number, began, waiting });
+            let open_in = FxHashSet::default();
+            self.revocations.insert(cap, Revocation { number, began, waiting, open_in });
         }
         true
     }

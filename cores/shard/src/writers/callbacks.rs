@@ -389,7 +389,13 @@ impl Callbacks {
         let holders = cx.state.own.holds.on(id, &cx.budget).map(|(it, _)| it);
         let mut behind = [(self.arrivals, SessionId(0)); 2];
         let mut asked = Some((cx.now(), left_out));
-        for holder in BTreeSet::from_iter(holders.chain(expected)) {
+        let watchers = BTreeSet::from_iter(holders.chain(expected));
+        // A crowd is slow to answer because of its own number, which copies would only add to.
+        let patience = match watchers.len() > cx.config.limits.notices {
+            true => cx.timing().notice_wait(),
+            false => cx.timing().callback_resend(),
+        };
+        for holder in watchers {
             let key = (id, holder);
             if liveness.is_silent_watcher(cx, sessions, id, holder) {
                 self.catching_up.remove(&key);
@@ -398,7 +404,7 @@ impl Callbacks {
             let caught_up = self.caught_up.get(&key).copied().unwrap_or(0);
             behind[1] = behind[1].min((caught_up, holder));
             behind.sort_unstable();
-            let is_overdue = |&(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
+            let is_overdue = |&(_, sent)| cx.served().since(sent) >= patience;
             if holder != request.session
                 && caught_up < request.arrived
                 && let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked())

@@ -76,6 +76,7 @@ impl Draft<'_> {
         mut hold: Hold,
         write_to: Option<u64>,
         to_keep: bool,
+        has_a_crowd: bool,
     ) -> Result<Option<Grant>, Halt> {
         let kind = self.inode(id)?.kind;
         if let Some(write_to) = write_to {
@@ -86,7 +87,9 @@ impl Draft<'_> {
             }
             let is_alone =
                 self.own.holds.in_role(Role::Writes, id, self.budget).all(|(of, _)| of == session);
-            let may_buffer = is_alone || to_keep || hold.buffers();
+            // Each read of the crowd's would wait for the writer. So that writes through, until it asks again.
+            let is_put_off = has_a_crowd && hold.grant.is_none();
+            let may_buffer = is_alone && !is_put_off || to_keep || hold.buffers();
             if may_buffer {
                 self.end(Cap::Inode(id));
             }

@@ -153,7 +153,7 @@ impl Link {
         if let (ToClient::Reply(reply), ..19) = (&mut message, self.peer.wire) {
             reply.facts.retain(|it| !matches!(it, Fact::Incomplete { .. }));
         }
-        if let (ToClient::NeverRan, ..19) = (&message, self.peer.wire) {
+        if let (ToClient::NeverRan, ..19) | (ToClient::Crowded, ..20) = (&message, self.peer.wire) {
             return None;
         }
         let answered = match message {

@@ -1,6 +1,7 @@
 //! The three failures that appear only at scale, with as many clients as a render farm has.
 //! Times are virtual: they show what waits for what, and nothing of CPU.
 
+mod bursts;
 mod fanout;
 mod storm;
 

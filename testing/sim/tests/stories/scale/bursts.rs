@@ -1,0 +1,131 @@
+//! A crowded shard, whose clients read in bursts, and a file that all of them read.
+
+use baton_client::Access;
+use baton_protocol::Op;
+use baton_protocol::message::{ToClient, ToShard};
+use baton_shard::Limits;
+use baton_sim::nodes::{Actor, Settings};
+use baton_sim::world::{Gate, Rule, ms, sleep, within};
+use futures::future::{join, join_all};
+
+use crate::stage::*;
+
+const CROWD: usize = 4;
+
+fn crowded() -> Settings {
+    Settings { limits: Limits { notices: CROWD, ..Limits::default() }, ..Settings::default() }
+}
+
+async fn read_once(stage: &Stage, reader: &Actor) {
+    reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
+}
+
+/// Each has asked for the file, and has it cached. The last has been told of the crowd.
+async fn readers(stage: &Stage) -> [Actor; 3 * CROWD] {
+    let readers = std::array::from_fn(|_| stage.cluster.client());
+    for reader in &readers {
+        read_once(stage, reader).await;
+    }
+    readers
+}
+
+fn is_request(message: &ToShard) -> bool {
+    matches!(message, ToShard::Request(_))
+}
+
+#[test]
+fn a_burst_of_reads_costs_one_exchange() {
+    tell_with(crowded(), async |stage| {
+        let [_others @ .., reader] = readers(&stage).await;
+        sleep(2 * READ_LEASE).await;
+        let said = Tally::of(sent_by(&reader, Some(A), anything));
+        for _ in 0..3 {
+            for _ in 0..10 {
+                reader.stat(stage.file).await.unwrap();
+                sleep(READ_LEASE / 20).await;
+            }
+            sleep(2 * READ_LEASE).await;
+        }
+        assert_eq!(said.get(), 3);
+    });
+}
+
+#[test]
+fn a_steady_reader_keeps_its_lease_and_so_does_an_open_file() {
+    tell_with(crowded(), async |stage| {
+        let [_others @ .., steady, idle] = readers(&stage).await;
+        let file = idle.open(stage.file, Access::Read);
+        let asked = [&steady, &idle].map(|it| Tally::of(sent_by(it, Some(A), is_request)));
+        for _ in 0..100 {
+            steady.stat(stage.file).await.unwrap();
+            sleep(READ_LEASE / 10).await;
+        }
+        file.read(0..4).await.unwrap();
+        assert_eq!(asked.map(|it| it.get()), [0, 0]);
+    });
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_reader_between_bursts_hears_of_a_change_only_with_its_next_answer() {
+    let defence = baton_protocol::sabotage::Defence::UnawaitedRevocationsArrive;
+    crate::defences::needs_with(crowded(), defence, "stale read", async |stage| {
+        let [_others @ .., reader] = readers(&stage).await;
+        sleep(2 * READ_LEASE).await;
+        let heard = Tally::of(sent_to(&reader, Some(A), anything));
+        let answers = sent_by(&reader, Some(A), |it| matches!(it, ToShard::Revoked { .. }));
+        let answers = Tally::of(answers);
+        stage.publish().await;
+        sleep(5 * READ_LEASE).await;
+        assert_eq!(heard.get(), 0);
+
+        reader.client.getattr(stage.anchors[usize::from(A.0)]).await.unwrap();
+        read_once(&stage, &reader).await;
+        assert_eq!(answers.get(), 0);
+    });
+}
+
+#[test]
+fn a_crowd_does_not_wait_for_its_writer_unless_that_goes_on_writing() {
+    tell_with(crowded(), async |stage| {
+        let readers = readers(&stage).await;
+        let (writer, file) = stage.writer();
+        let asked = sent_to(&writer, Some(A), |it| matches!(it, ToClient::FlushRequest { .. }));
+        let asked = Tally::of(asked);
+        for is_buffered in [false, true] {
+            file.write(0..4).await.unwrap();
+            join_all(readers.iter().map(|it| read_once(&stage, it))).await;
+            assert_eq!(asked.get() > 0, is_buffered);
+            sleep(READ_LEASE).await;
+        }
+    });
+}
+
+#[test]
+fn only_those_who_keep_the_file_open_wait_while_the_rest_of_a_crowd_is_told() {
+    tell_with(crowded(), async |stage| {
+        let [slow @ .., passing, keeping] = readers(&stage).await;
+        let (file, gate) = (keeping.open(stage.file, Access::Read), Gate::default());
+        let _slow = slow.each_ref().map(|it| Rule::hold(&gate, sent_by(it, Some(A), anything)));
+        slow.iter().for_each(|it| stage.blame(it));
+        let is_read =
+            |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Layout { .. }));
+        let reads = Tally::of(sent_by(&keeping, Some(A), is_read));
+        let meanwhile = async {
+            sleep(ms(200)).await;
+            assert!(within(ms(50), read_once(&stage, &passing)).await.is_some());
+            let read_often = async {
+                for _ in 0..10 {
+                    file.read(0..4).await.unwrap();
+                }
+            };
+            let answer = async {
+                sleep(ms(100)).await;
+                gate.open();
+            };
+            join(read_often, answer).await;
+        };
+        join(stage.publish(), meanwhile).await;
+        assert!(reads.get() <= 2, "{} reads", reads.get());
+    });
+}
