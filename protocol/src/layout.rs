@@ -50,6 +50,23 @@ impl BlockId {
     }
 }
 
+/// A committed block, of which another is to be a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Original {
+    pub file: Id,
+    pub block: BlockId,
+    /// Of its payload.
+    pub len: u32,
+    pub hash: BlockHash,
+}
+
+impl Original {
+    /// With its proofs.
+    pub fn object_len(&self) -> u64 {
+        crate::block::object_range(crate::block::stripes(0..self.len.into()), self.len).end
+    }
+}
+
 /// The blocks that a hold commits next, all in one flush.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NextBatch {

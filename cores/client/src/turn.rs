@@ -40,6 +40,12 @@ pub enum Effect {
         block: BlockId,
         pieces: Vec<Bytes>,
     },
+    /// Have the store copy the original, and tell `uploaded`.
+    Copy {
+        file: Id,
+        block: BlockId,
+        original: baton_protocol::Original,
+    },
     /// Delete a block that will never be committed. If that fails, the collector will.
     Discard {
         file: Id,

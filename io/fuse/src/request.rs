@@ -144,6 +144,7 @@ pub enum Operation {
         whence: i32,
     },
     CopyRange {
+        source: NodeId,
         from: (HandleId, u64),
         target: NodeId,
         to: (HandleId, u64),
@@ -360,6 +361,7 @@ impl Operation {
             },
             LSEEK => Seek { handle: handle(f)?, offset: f.u64()?, whence: f.u32()? as i32 },
             COPY_FILE_RANGE => CopyRange {
+                source: header.node,
                 from: (handle(f)?, f.u64()?),
                 target: NodeId(f.u64()?),
                 to: (handle(f)?, f.u64()?),

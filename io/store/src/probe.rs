@@ -109,6 +109,10 @@ impl<S: Store> Store for Checked<S> {
         self.store.execute(op).await
     }
 
+    async fn duplicate(&self, block: crate::Duplicate) -> Result<bool, StoreError> {
+        self.store.duplicate(block).await
+    }
+
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
     }

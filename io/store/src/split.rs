@@ -26,6 +26,10 @@ impl Store for Split {
         self.half(op.key()).execute(op).await
     }
 
+    async fn duplicate(&self, block: crate::Duplicate) -> Result<bool, StoreError> {
+        self.data.duplicate(block).await
+    }
+
     fn list(&self, prefix: &str) -> Listing {
         if key::is_block(prefix) {
             return self.data.list(prefix);

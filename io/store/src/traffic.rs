@@ -43,6 +43,12 @@ impl Store for Counted {
         Ok(reply)
     }
 
+    async fn duplicate(&self, block: crate::Duplicate) -> Result<bool, StoreError> {
+        let is_copied = self.store.duplicate(block).await?;
+        self.writes.fetch_add(is_copied.into(), Relaxed);
+        Ok(is_copied)
+    }
+
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
     }

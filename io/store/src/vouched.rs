@@ -141,6 +141,11 @@ impl Store for Vouched {
         Ok(reply)
     }
 
+    async fn duplicate(&self, block: crate::Duplicate) -> Result<bool, StoreError> {
+        self.vouch().await?;
+        self.0.store.duplicate(block).await
+    }
+
     fn list(&self, prefix: &str) -> Listing {
         let (this, prefix) = (self.clone(), prefix.to_owned());
         let listing = async move { this.vouch().await.map(|()| this.0.store.list(&prefix)) };

@@ -145,7 +145,7 @@ impl File {
     }
 
     /// A mount shows its writes by itself, once it has let go of what other mounts may be waiting for.
-    async fn end_write(&self) -> Result<()> {
+    pub(crate) async fn end_write(&self) -> Result<()> {
         if self.client.has_upper_cache() { Ok(()) } else { self.show_to_watchers().await }
     }
 

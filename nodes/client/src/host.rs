@@ -7,7 +7,9 @@ use baton_net::problems::Report;
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreResult};
-use baton_protocol::{BlockId, Id, Leases, NextBatch, SessionId, ShardId, Tick, Timestamp};
+use baton_protocol::{
+    BlockId, Id, Leases, NextBatch, Original, SessionId, ShardId, Tick, Timestamp,
+};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -67,6 +69,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// One attempt to create a file's block.
     fn upload(&self, upload: Upload) -> Uploading;
+
+    /// One attempt to create a file's block as a copy of another.
+    fn copy(&self, _: BlockCopy) -> BoxFuture<'static, Result<Copied, StoreError>> {
+        Box::pin(async { Ok(Copied::Declined) })
+    }
 
     /// Whether a block's name decides which of the store's daemons it waits for, so that a late one is worth
     /// sending under another.
@@ -135,6 +142,22 @@ impl Upload {
     pub fn routing_key(&self) -> String {
         self.overdraft.map_or_else(|| self.block.key(self.file), |_| "overdraft".into())
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct BlockCopy {
+    pub file: Id,
+    pub block: BlockId,
+    pub original: Original,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Copied {
+    Stored,
+    /// See [`Uploaded::OverLimit`].
+    OverLimit,
+    /// The original is missing or damaged, or the route makes no copies.
+    Declined,
 }
 
 /// One connection to one shard. The client closes it by dropping both halves.

@@ -200,6 +200,13 @@ impl Host for RealHost {
         self.routes.clone().upload(upload).boxed()
     }
 
+    fn copy(
+        &self,
+        copy: crate::BlockCopy,
+    ) -> BoxFuture<'static, Result<crate::Copied, StoreError>> {
+        self.routes.clone().copy(copy).boxed()
+    }
+
     fn hedges_uploads(&self) -> bool {
         baton_store::is_rados(&self.dialer.cluster().data_url)
     }

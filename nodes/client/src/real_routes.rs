@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::routing::{Failure, Routes, route};
-use crate::{Space, Upload, Uploaded};
+use crate::{BlockCopy, Copied, Space, Upload, Uploaded};
 
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
@@ -80,6 +80,26 @@ impl RealRoutes {
         let weight = Weight::of_upload(upload.body.len());
         self.travel(&upload.routing_key(), weight, |route| self.attempt_upload(route, &upload))
             .await
+    }
+
+    pub async fn copy(self: Arc<Self>, copy: BlockCopy) -> Result<Copied, StoreError> {
+        let BlockCopy { file, block, original } = copy;
+        let attempt = async |route| {
+            if let Some(store) = self.store_at(route) {
+                let copied = baton_store::copy_block(&**store, original, block.key(file)).await;
+                let is_copied = copied.map_err(Failure::Store)?;
+                self.router.lock().heard(clock::tick(), route);
+                return Ok(if is_copied { Copied::Stored } else { Copied::Declined });
+            }
+            let request = Request::Copy { file, block, secret: self.secret(block)?, original };
+            match self.carry(route, request, Bytes::new()).await?.0 {
+                Reply::Done => Ok(Copied::Stored),
+                Reply::OverLimit => Ok(Copied::OverLimit),
+                Reply::Missing => Ok(Copied::Declined),
+                _ => Err(unfitting()),
+            }
+        };
+        self.travel(&block.key(file), Weight::of_upload(original.len as usize), &attempt).await
     }
 
     pub async fn read_pack(self: Arc<Self>, pack: PackId, range: Range<u32>) -> Option<Bytes> {

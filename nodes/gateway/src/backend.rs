@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use baton_net::blocks::HEARTBEAT;
 use baton_net::clock;
-use baton_protocol::Tick;
-use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage};
+use baton_protocol::{Original, Tick};
+use baton_store::{Store, StoreError, StoreOp, StoreReply, Usage};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -66,25 +66,20 @@ impl Backend {
     /// `None` if there is no such object. The bytes are fewer where the object ends.
     pub async fn read(&self, key: String, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
         let (offset, len) = (range.start, range.end - range.start);
-        Ok(match self.execute(StoreOp::GetRange { key, offset, len }).await? {
+        Ok(match self.watch(self.store.execute(StoreOp::GetRange { key, offset, len })).await? {
             StoreReply::Found { body, .. } => Some(body),
             _ => None,
         })
     }
 
-    /// Never replaces an object. It succeeds if the very same bytes are there already, as they are
-    /// when a client has tried again, or has tried by two gateways at once.
+    /// Never replaces an object.
     pub async fn create(&self, key: String, body: Bytes) -> Result<(), StoreError> {
-        let put = StoreOp::Put { key: key.clone(), body: body.clone(), when: Condition::Absent };
-        match self.execute(put).await {
-            Err(StoreError::Lost) => {}
-            result => return result.map(drop),
-        }
-        match self.read(key.clone(), 0..body.len() as u64 + 1).await? {
-            Some(present) if present == body => Ok(()),
-            Some(_) => Err(StoreError::Refused(format!("{key} exists, and is never replaced"))),
-            None => Err(StoreError::Unavailable(format!("{key} was deleted meanwhile"))),
-        }
+        self.watch(baton_store::create_block(&*self.store, key, body)).await
+    }
+
+    /// Nor does this. Returns whether there was a whole original.
+    pub async fn copy(&self, original: Original, key: String) -> Result<bool, StoreError> {
+        self.watch(baton_store::copy_block(&*self.store, original, key)).await
     }
 
     pub async fn usage(&self) -> Result<Usage, StoreError> {
@@ -114,9 +109,12 @@ impl Backend {
 
     /// It waits for as long as the store does. To give up on an operation that is only queued would
     /// have the client send it again, to the end of the same queue.
-    async fn execute(&self, op: StoreOp) -> StoreResult {
+    async fn watch<T>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
         let _under_way = UnderWay::begin(&self.activity);
-        let result = self.store.execute(op).await;
+        let result = work.await;
         if !matches!(result, Err(StoreError::Unavailable(_))) {
             self.note_answer();
         }

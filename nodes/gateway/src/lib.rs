@@ -34,7 +34,7 @@ use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
 use baton_protocol::store::Delayed;
-use baton_protocol::{BlockId, Id, NextBatch, Scope, SessionId, Tick};
+use baton_protocol::{BlockId, Id, NextBatch, Original, Scope, SessionId, Tick};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
@@ -104,6 +104,12 @@ pub struct Gateway {
     /// The puts under way. One whose block is discarded is given up, so that it frees its place.
     puts: Mutex<BTreeMap<(Id, BlockId), AbortHandle>>,
     counts: Counts,
+}
+
+/// What a new block is made of.
+enum Contents {
+    Body(Bytes),
+    Copy(Original),
 }
 
 /// An upload waits for as long as this lives.
@@ -185,7 +191,9 @@ impl Gateway {
         request: Request,
         body: Bytes,
     ) -> Result<(Reply, Vec<Bytes>), StoreError> {
-        if request.subject().is_some_and(|id| !caller.scope.contains(id)) {
+        let source =
+            if let Request::Copy { original, .. } = request { Some(original.file) } else { None };
+        if request.subject().into_iter().chain(source).any(|id| !caller.scope.contains(id)) {
             return Err(self.deny("the file is in none of the credential's volumes".into()));
         }
         let reply = match request {
@@ -218,11 +226,15 @@ impl Gateway {
             }
             Request::Write { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
-                self.create(caller, file, block, None, body).await?
+                self.create(caller, file, block, None, Contents::Body(body)).await?
             }
             Request::Overdraw { file, block, secret, batch } => {
                 self.check_owner(caller, block, secret)?;
-                self.create(caller, file, block, Some(batch), body).await?
+                self.create(caller, file, block, Some(batch), Contents::Body(body)).await?
+            }
+            Request::Copy { file, block, secret, original } => {
+                self.check_owner(caller, block, secret)?;
+                self.create(caller, file, block, None, Contents::Copy(original)).await?
             }
             Request::Announce { .. } => unreachable!("the link answers it"),
             Request::Discard { file, block, secret } => {
@@ -251,9 +263,13 @@ impl Gateway {
         file: Id,
         block: BlockId,
         overdraft: Option<NextBatch>,
-        body: Bytes,
+        contents: Contents,
     ) -> Result<Reply, StoreError> {
-        let (key, bytes) = ((file, block), body.len() as u64);
+        let key = (file, block);
+        let bytes = match &contents {
+            Contents::Body(body) => body.len() as u64,
+            Contents::Copy(original) => original.object_len(),
+        };
         if !self.uploads.lock().begin(clock::tick(), caller.credential, key, bytes, overdraft) {
             self.count_throttled();
             if overdraft.is_some_and(|batch| self.is_not_at_fault(caller, block.session, batch)) {
@@ -270,15 +286,25 @@ impl Gateway {
             };
         }
         let waiting = self.keep_waiting(block.session, SLOW);
-        let (put, handle) = abortable(self.backend.create(block.key(file), body.clone()));
+        let (put, handle) = abortable(async {
+            match &contents {
+                Contents::Body(body) => {
+                    self.backend.create(block.key(file), body.clone()).await.map(|()| true)
+                }
+                Contents::Copy(original) => self.backend.copy(*original, block.key(file)).await,
+            }
+        });
         self.puts.lock().insert(key, handle);
         let created =
             put.await.unwrap_or_else(|_| Err(StoreError::Unavailable("it was discarded".into())));
         self.puts.lock().remove(&key);
         drop(waiting);
         self.uploads.lock().end(clock::tick(), key);
-        created?;
-        self.cache.stored(key, body);
+        if !created? {
+            return Ok(Reply::Missing);
+        } else if let Contents::Body(body) = contents {
+            self.cache.stored(key, body);
+        }
         self.counts.writes.fetch_add(1, Relaxed);
         self.counts.written_bytes.fetch_add(bytes, Relaxed);
         Ok(Reply::Done)

@@ -208,6 +208,14 @@ impl Store for Guarded {
         self.unless_newer(&key, result?)
     }
 
+    async fn duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
+        if self.is_authority_refused.load(Relaxed) {
+            self.read_authority().await?;
+        }
+        self.admit(Half::Data, false).await?;
+        self.store.duplicate(block).await
+    }
+
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
     }

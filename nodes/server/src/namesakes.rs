@@ -211,6 +211,14 @@ impl Compared {
         Ok(findings)
     }
 
+    async fn admit_write(&self, key: &str) -> Result<(), StoreError> {
+        let half = &self.halves[if key.starts_with("data/") { self.halves.len() - 1 } else { 0 }];
+        match self.findings(half).await?.iter().find(|it| !it.is_found) {
+            Some(finding) => Err(StoreError::Refused(self.disagreement(half, finding).to_string())),
+            None => Ok(()),
+        }
+    }
+
     fn disagreement(&self, half: &Half, Finding { server, .. }: &Finding) -> anyhow::Error {
         let what = if half.bucket.is_some() { "bucket" } else { "store" };
         anyhow!(
@@ -234,13 +242,14 @@ enum Age {
 impl Store for Compared {
     async fn execute(&self, op: StoreOp) -> StoreResult {
         if let StoreOp::Put { key, .. } = &op {
-            let half =
-                &self.halves[if key.starts_with("data/") { self.halves.len() - 1 } else { 0 }];
-            if let Some(finding) = self.findings(half).await?.iter().find(|it| !it.is_found) {
-                return Err(StoreError::Refused(self.disagreement(half, finding).to_string()));
-            }
+            self.admit_write(key).await?;
         }
         self.store.execute(op).await
+    }
+
+    async fn duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
+        self.admit_write(&block.to).await?;
+        self.store.duplicate(block).await
     }
 
     fn list(&self, prefix: &str) -> Listing {

@@ -62,6 +62,10 @@ impl Store for Reporting {
         result
     }
 
+    async fn duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
+        self.store.duplicate(block).await
+    }
+
     fn list(&self, prefix: &str) -> Listing {
         self.store.list(prefix)
     }

@@ -7,9 +7,20 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use baton_fuse::Label;
+use baton_protocol::Machine;
 
 use crate::landing::Landing;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// The name is empty, except in a test cluster.
+pub fn this_machine(name: &str) -> anyhow::Result<Machine> {
+    let boot_id = std::fs::read_to_string(BOOT_ID)
+        .with_context(|| format!("mount /proc, since {BOOT_ID} cannot be read"))?;
+    Ok(Machine::new(boot_id.trim(), name))
+}
 
 /// Each mount leaves its servers' addresses here, under its device number.
 pub const NOTES: &str = "/run/baton";

@@ -279,7 +279,7 @@ fn may_lead_to_a_top(path: &Path) -> Result<bool> {
     }
 }
 
-async fn by_linux<T: Send + 'static>(
+pub async fn by_linux<T: Send + 'static>(
     walk: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     match tokio::time::timeout(MOUNT_PATIENCE, tokio::task::spawn_blocking(walk)).await {

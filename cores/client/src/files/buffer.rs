@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, SessionId, Source, Tick,
-    Timestamp, Token, WINDOW,
+    BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Original, SessionId, Source,
+    Tick, Timestamp, Token, WINDOW,
 };
 use bytes::Bytes;
 
@@ -17,7 +17,7 @@ use crate::{LinkId, Ticket};
 /// With one write on top, this keeps a batch within one flush's limit on extents.
 pub(super) const PIECES_MAX: usize = 2048;
 /// Scattered small writes beyond this become blocks, so that they do not flood the shard's log.
-const INLINE_PER_BATCH: u64 = FLUSH_INLINE_MAX / 4;
+pub(super) const INLINE_PER_BATCH: u64 = FLUSH_INLINE_MAX / 4;
 /// What one piece and one batch cost in memory, roughly, beside their data.
 const PIECE_COST: usize = 128;
 const BATCH_COST: usize = 4096;
@@ -99,8 +99,20 @@ pub(super) struct Upload {
     /// How many of its numbers have been given out. None is given twice, since it may have been discarded.
     names: u64,
     pub number: u64,
-    pub pieces: Vec<Bytes>,
+    pub payload: Payload,
     pub is_sent: bool,
+}
+
+#[derive(Clone)]
+pub(super) enum Payload {
+    Pieces(Vec<Bytes>),
+    Copy(Original),
+}
+
+impl Upload {
+    pub fn new(number: u64, payload: Payload) -> Upload {
+        Upload { number, names: 1, payload, is_sent: false }
+    }
 }
 
 pub(super) enum Waiter {
@@ -182,7 +194,7 @@ impl Buffer {
             let (number, pieces) =
                 (*last_block + 1, window.iter().map(bytes_of).cloned().collect());
             *last_block += BLOCK_NAMES;
-            batch.uploads.push(Upload { number, names: 1, pieces, is_sent: false });
+            batch.uploads.push(Upload::new(number, Payload::Pieces(pieces)));
             let mut at = 0;
             for run in runs {
                 let (offset, end) = (run[0].offset, run[run.len() - 1].end());

@@ -4,6 +4,7 @@
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
 mod buffer;
+mod copy;
 mod expiry;
 mod file;
 mod flush;
@@ -32,6 +33,7 @@ use baton_protocol::{
 use bytes::Bytes;
 
 use self::buffer::Waiter;
+pub use self::copy::{Copy, Excerpt};
 pub(crate) use self::expiry::Buffers;
 use self::file::{File, Job};
 pub use self::loan::Borrower;
@@ -66,6 +68,8 @@ pub enum Write {
     /// A punch that also makes the file reach the hole's end.
     Zero(Range<u64>),
     ExtendTo(u64),
+    /// It fails with `Raced`, and changes nothing, if a block is not copied.
+    Copy(Copy),
 }
 
 /// An unbroken stretch of time in which no other client can write to a file.
@@ -97,6 +101,7 @@ impl Write {
             Write::Punch(_) => 0,
             Write::Zero(hole) => hole.end,
             Write::ExtendTo(size) => *size,
+            Write::Copy(copy) => copy.range().end,
         }
     }
 }

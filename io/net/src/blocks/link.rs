@@ -51,6 +51,7 @@ struct Calls {
     /// then announced, so that their bodies are not sent in vain.
     is_crowded: bool,
     writes: usize,
+    takes_copies: bool,
     /// Why the link has broken, once it has.
     failure: Option<String>,
 }
@@ -81,7 +82,9 @@ impl BlockLink {
         tokio::spawn(async move {
             let run = async {
                 let connection = timeout(GREETING, dialer.call_at(&address, Purpose::Blocks));
-                let (reader, writer) = connection.await??.into_frames()?;
+                let connection = connection.await??;
+                calls.lock().takes_copies = connection.peer.wire >= 20;
+                let (reader, writer) = connection.into_frames()?;
                 tokio::select! {
                     biased;
                     ended = send(writer, &calls, queued_others, queued_writes) => ended,
@@ -133,11 +136,17 @@ impl Calls {
             // Any call with this number lets the gateway give the memory to another.
             (true, true) => Some((Request::Probe, Bytes::new())),
             (true, false) => self.remove(number).and(None),
+            _ if matches!(call.request, Request::Copy { .. }) && !self.takes_copies => {
+                self.remove(number)?.caller.send((Reply::Missing, Bytes::new())).ok().and(None)
+            }
             (false, false)
                 if self.is_crowded
                     && let Some(secret) = call.request.uploader() =>
             {
-                Some((Request::Announce { len: call.body.len() as u32, secret }, Bytes::new()))
+                Some((
+                    Request::Announce { len: call.request.cost(call.body.len()), secret },
+                    Bytes::new(),
+                ))
             }
             (false, _) => Some((call.request, call.body.clone())),
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use baton_protocol::pack::PackId;
 use baton_protocol::store::StoreError;
-use baton_protocol::{BlockId, Id, NextBatch};
+use baton_protocol::{BlockId, Id, NextBatch, Original};
 pub use frame::{FrameReader, FrameWriter, Progress};
 pub use link::{BlockLink, Sign};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,9 @@ pub enum Request {
     Probe,
     /// A range of a pack.
     Pack { pack: PackId, offset: u32, len: u32 },
+    /// From wire 20, a write of the bytes that another block has. The reply is [`Reply::Missing`] if that is
+    /// missing or damaged, and also if the gateway's wire is older.
+    Copy { file: Id, block: BlockId, secret: SessionSecret, original: Original },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +98,7 @@ impl Request {
             Request::Read { len, .. }
             | Request::Pack { len, .. }
             | Request::Announce { len, .. } => len,
+            Request::Copy { original, .. } => original.object_len().try_into().unwrap_or(u32::MAX),
             _ => 0,
         };
         CALL_COST_MIN.max(to_come).max(body as u32)
@@ -106,6 +110,7 @@ impl Request {
             Request::Read { file, .. }
             | Request::Write { file, .. }
             | Request::Overdraw { file, .. }
+            | Request::Copy { file, .. }
             | Request::Discard { file, .. } => Some(file),
             Request::Pack { pack, .. } => Some(pack.dir),
             Request::Announce { .. } | Request::Space | Request::Probe => None,
@@ -121,6 +126,7 @@ impl Request {
         match *self {
             Request::Write { secret, .. }
             | Request::Overdraw { secret, .. }
+            | Request::Copy { secret, .. }
             | Request::Announce { secret, .. } => Some(secret),
             _ => None,
         }

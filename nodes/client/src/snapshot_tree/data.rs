@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::{PastNode, SnapshotTree, Version};
 use crate::blocks::Fault;
 use crate::read::{LAYOUT_SPAN, claim, gather};
-use crate::{Error, Result};
+use crate::{Error, Excerpt, Result};
 
 /// The kernel makes its reads this long only for a program that reads in order.
 const STREAMING: u64 = 128 << 10;
@@ -47,6 +47,14 @@ impl SnapshotTree {
                 Err(Fault::Missing(block)) => return Err(driver.lacks(file.id(), block)),
             }
         }
+    }
+
+    /// It may end before `range` does, and is empty only at the end of the file.
+    pub(crate) async fn excerpt(&self, file: &PastNode, range: Range<u64>) -> Result<Excerpt> {
+        let layout = self.layout(file.version, (range.start, LAYOUT_SPAN), false).await?;
+        let end = range.end.min(file.attr.size).min(layout.covers.end).max(range.start);
+        let range = range.start..end;
+        Ok(Excerpt { file: file.id(), extents: within(&layout, range.clone()).collect(), range })
     }
 
     /// `SEEK_DATA`, or else `SEEK_HOLE`.

@@ -1,5 +1,6 @@
 //! Which component answers each of the kernel's operations.
 
+use baton_client::Reader;
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::RequestContext;
 use baton_protocol::permission::Need;
@@ -197,10 +198,15 @@ impl FileSystem {
             Seek { handle, offset, whence } => {
                 files.seek(&*files.get(handle)?, offset, whence).await.map(Answer::Offset)
             }
-            CopyRange { from: (from, from_offset), to: (to, to_offset), length, .. } => {
-                let (from, to) = (files.get(from)?, files.get(to)?);
-                let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
-                Ok(match copy.await? {
+            CopyRange { source, from: (from, start), to: (to, to_offset), length, .. } => {
+                let (to, open, past) =
+                    (files.get(to)?, files.get(from), self.snapshots.node(source.0));
+                let from = match (&past, &open) {
+                    (Ok(past), _) => Reader::Past(&self.snapshots, past),
+                    (_, open) => Reader::Live(&open.as_ref().map_err(|it| *it)?.file),
+                };
+                let copy = files.copy_range((from, start), (&to, to_offset), length, caller);
+                Ok(match Box::pin(copy).await? {
                     0 => Answer::Count(0),
                     it => self.wrote(to.node, to_offset + it as u64, Some(it)).await,
                 })

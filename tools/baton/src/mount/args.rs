@@ -6,15 +6,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use baton_client::BlockCache;
-use baton_protocol::Machine;
 use baton_protocol::message::Rights;
 use bytesize::ByteSize;
 
 use super::background::STANDARD_ERROR;
 use crate::input;
 use crate::metrics::Watching;
-
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Mount the file system, and serve it until it is unmounted
 #[derive(clap::Args)]
@@ -229,9 +226,7 @@ impl Args {
             let machine = rustix::system::uname();
             format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
         });
-        let boot_id = std::fs::read_to_string(BOOT_ID)
-            .with_context(|| format!("mount /proc, since {BOOT_ID} cannot be read"))?;
-        let machine = Machine::new(boot_id.trim(), self.machine.as_deref().unwrap_or_default());
+        let machine = crate::mounts::this_machine(self.machine.as_deref().unwrap_or_default())?;
         let handle_table = self.file_handles.as_ref().map(|path| {
             baton_mount::HandleTable::on_disk(path).map(std::sync::Arc::new).with_context(|| {
                 format!("give another --file-handles, since {} cannot be used", path.display())

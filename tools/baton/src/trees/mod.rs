@@ -1,6 +1,7 @@
 //! The commands that work on a whole tree, without a mount and with many requests at once.
 
 pub mod changes;
+pub mod clone;
 mod confinement;
 pub mod du;
 mod faults;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use baton_client::{Client, Error, Options, RealHost};
+use baton_client::{Client, Error, Host, Options, RealHost};
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
 
@@ -17,6 +17,7 @@ use crate::target::Target;
 
 pub struct Place {
     pub dialer: Dialer,
+    pub host: Arc<dyn Host>,
     pub client: Client,
     pub object: Object,
     watch: Arc<Watch>,
@@ -52,7 +53,7 @@ impl Place {
             cached_facts: 200_000,
             ..Options::default()
         };
-        Ok(Place { dialer, client: Client::new(host, options), object, watch })
+        Ok(Place { dialer, client: Client::new(host.clone(), options), host, object, watch })
     }
 
     /// Only a place whose [`Needs`] named it can make changes through it.

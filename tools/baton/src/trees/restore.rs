@@ -10,15 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_mirror::{Head, Image, Kept, Stretch, Vault, Verified};
-use baton_protocol::{Entry, Id, Inode, Kind, Name, NameHash, NewInode, WINDOW};
+use baton_protocol::{Id, Name, NameHash, WINDOW};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::runtime::Handle;
 
 use super::import::source::{Attrs, Data, Directory, Item, Listing, Version};
-use super::import::{self, Copying, Source};
-use super::place::Place;
+use super::import::{self, Copying, Source, lone};
 use crate::output::{self, Output, bytes, count, table, time};
 use crate::{mirror, schedule, snapshot};
 
@@ -88,8 +87,9 @@ pub async fn run(args: Args) -> Result<()> {
             let (image, only) =
                 (Image::new(vault.clone(), snapshot), args.only.unwrap_or_default());
             let shown = PathBuf::from(format!("{}@{}", head.source.name, snapshot.taken.name));
-            let id = resolve(&image, head.source.volume, &only).await;
-            let id = id.with_context(|| format!("{} in {}", only.display(), shown.display()))?;
+            let found = resolve(&image, head.source.volume, &only).await;
+            let (id, named) =
+                found.with_context(|| format!("{} in {}", only.display(), shown.display()))?;
             let place = args.copying.place(path).await?;
             if snapshot.taken.unflushed > 0 {
                 complain!(
@@ -98,10 +98,12 @@ pub async fn run(args: Args) -> Result<()> {
                     snapshot::note(snapshot.taken.unflushed)
                 );
             }
-            let top =
-                Folder { image, runtime: Handle::current(), id: head.source.volume, lone: None };
-            let source =
-                source_for(&place, top, id, shown.join(only.strip_prefix("/").unwrap_or(&only)));
+            let folder = |id| Arc::new(Folder { image, runtime: Handle::current(), id });
+            let path = shown.join(only.strip_prefix("/").unwrap_or(&only));
+            let source = match named.filter(|_| !id.is_directory()) {
+                Some((dir, name)) => lone::source(&place, folder(dir), name, &path),
+                None => Ok(Source { top: folder(id), path: path.into(), is_only_its_names: false }),
+            };
             import::copy_in(source, &place, &args.copying, "Restored").await
         }
     };
@@ -184,44 +186,20 @@ async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()
     Ok(())
 }
 
-/// It follows no symbolic link.
-async fn resolve(image: &Image, top: Id, path: &Path) -> Result<Id> {
-    let mut id = top;
+/// Also returns its directory and its name, unless it is the top. It follows no symbolic link.
+async fn resolve(image: &Image, top: Id, path: &Path) -> Result<(Id, Option<(Id, Name)>)> {
+    let (mut id, mut named) = (top, None);
     for step in path.components().filter(|it| !matches!(it, Component::RootDir | Component::CurDir))
     {
         let name = Name::new(step.as_os_str().as_bytes()).context("it is no plain path")?;
         ensure!(id.is_directory(), "what leads to {name} is not a directory");
         let found = image.lookup(id, &name).await?;
+        named = Some((id, name.clone()));
         id = found
             .with_context(|| format!("there is no {name}; give a path from the volume's top"))?
             .id;
     }
-    Ok(id)
-}
-
-fn source_for(place: &Place, top: Folder, id: Id, mut path: PathBuf) -> Result<Source> {
-    if id.is_directory() {
-        return Ok(Source {
-            top: Arc::new(Folder { id, ..top }),
-            path: path.into(),
-            is_only_its_names: false,
-        });
-    }
-    let named = place
-        .object
-        .named
-        .clone()
-        .filter(|_| place.object.entry.is_none_or(|it| it.kind != Kind::Directory));
-    let (_, name) = named.with_context(|| {
-        format!(
-            "{} is a directory, and {} is not; give the file's new path",
-            place.object.shown(),
-            path.display()
-        )
-    })?;
-    path.pop();
-    let top = Arc::new(Folder { lone: Some(Lone { name, id }), ..top });
-    Ok(Source { top, path: path.into(), is_only_its_names: true })
+    Ok((id, named))
 }
 
 /// A directory of the snapshot.
@@ -230,24 +208,11 @@ struct Folder {
     image: Image,
     runtime: Handle,
     id: Id,
-    /// It is shown with this one name instead of its own.
-    lone: Option<Lone>,
-}
-
-#[derive(Clone)]
-struct Lone {
-    name: Name,
-    id: Id,
 }
 
 impl Folder {
     fn lookup(&self, name: &Name) -> Result<Option<Id>> {
-        Ok(match &self.lone {
-            Some(lone) => (lone.name == *name).then_some(lone.id),
-            None => {
-                self.runtime.block_on(self.image.lookup(self.id, name))?.map(|Entry { id, .. }| id)
-            }
-        })
+        Ok(self.runtime.block_on(self.image.lookup(self.id, name))?.map(|it| it.id))
     }
 
     fn id_of(&self, name: &Name) -> Result<Id> {
@@ -258,30 +223,7 @@ impl Folder {
 impl Directory for Folder {
     fn attrs(&self, name: Option<&Name>) -> Result<Attrs> {
         let id = name.map_or(Ok(self.id), |it| self.id_of(it))?;
-        let Inode {
-            ino,
-            kind,
-            mode,
-            uid,
-            gid,
-            nlink,
-            rdev,
-            size,
-            atime,
-            mtime,
-            ctime,
-            target,
-            xattrs,
-            ..
-        } = self.runtime.block_on(self.image.inode(id))?;
-        Ok(Attrs {
-            new: NewInode { kind, mode, uid, gid, rdev, target, xattrs, rules: None },
-            version: Version { device: 0, ino: ino.0, size, mtime },
-            atime,
-            ctime,
-            has_other_names: kind != Kind::Directory && nlink > 1 && self.lone.is_none(),
-            has_foreign_xattrs: false,
-        })
+        Ok(Attrs::of(&self.runtime.block_on(self.image.inode(id))?))
     }
 
     fn has(&self, name: &Name) -> Result<bool> {
@@ -289,10 +231,7 @@ impl Directory for Folder {
     }
 
     fn list(&self) -> Result<Listing> {
-        if let Some(lone) = &self.lone {
-            return Ok(Box::new([Ok(lone.name.clone())].into_iter()));
-        }
-        let (Folder { image, runtime, id, .. }, mut after) = (self.clone(), Some(NameHash(0)));
+        let (Folder { image, runtime, id }, mut after) = (self.clone(), Some(NameHash(0)));
         let pages = std::iter::from_fn(move || {
             Some(match runtime.block_on(image.names(id, after.take()?, LISTED_AT_ONCE)) {
                 Ok(mut page) => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use baton_client::{Access, Client, File};
+use baton_client::{Access, Client, File, Part};
 use baton_protocol::{AttrChange, Id, Inode, Kind, WINDOW, XattrMode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -57,7 +57,11 @@ impl Copier {
             copy.setattr(AttrChange { size: Some(offset), ..AttrChange::default() }).await?;
         }
         let mut pieces = Vec::new();
-        while let Some((piece, data, room)) = self.next_piece((source, attrs), offset).await? {
+        loop {
+            offset = self.have_the_store_copy((source, attrs), offset, copy).await?;
+            let Some((piece, data, room)) = self.next_piece((source, attrs), offset).await? else {
+                break;
+            };
             copy.write(piece.offset, data).await?;
             drop(room);
             self.bytes.fetch_add(piece.len as u64, Relaxed);
@@ -68,6 +72,32 @@ impl Copier {
             }
         }
         self.verify(copy, pieces).await
+    }
+
+    /// Goes on for as long as the store can, and returns how far it has come.
+    async fn have_the_store_copy(
+        &self,
+        (source, attrs): (&Arc<dyn Data>, &Attrs),
+        mut offset: u64,
+        copy: &File,
+    ) -> Result<u64> {
+        while offset < attrs.len() {
+            let (source, version) = (source.clone(), attrs.version);
+            let Some(excerpt) = blocking(move || source.next_excerpt(offset, version)).await?
+            else {
+                break;
+            };
+            let start = excerpt.range.start;
+            let mut data = excerpt.extents.clone();
+            let end = start + copy.put(start, Part::Excerpt(excerpt)).await?;
+            if end == start {
+                break;
+            }
+            data.retain(|it| it.offset < end);
+            self.bytes.fetch_add(data.iter().map(|it| it.len).sum(), Relaxed);
+            offset = end;
+        }
+        Ok(offset)
     }
 
     async fn next_piece(

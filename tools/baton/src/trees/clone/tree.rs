@@ -1,0 +1,265 @@
+//! The file system's own tree, or a snapshot of it, as the source of a copy.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use baton_client::{
+    Access, Attr, Client, Error, Excerpt, File, Options, PastNode, Reader, SnapshotTree,
+};
+use baton_protocol::bulk::NAMES_MAX;
+use baton_protocol::snapshot::DIRECTORY;
+use baton_protocol::{Id, Name, NameHash, WINDOW};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+
+use crate::mounts::this_machine;
+use crate::trees::import::source::{Attrs, Data, Directory, Item, Listing, Version};
+use crate::trees::place::Place;
+
+/// Of one directory's listed names. The import lists a few thousand ahead of its work.
+const LISTED_MAX: usize = 32 * NAMES_MAX;
+
+pub struct Tree {
+    /// It counts as one of this machine's mounts, so it gives no file that lacks a write which those have lost.
+    client: Client,
+    snapshots: SnapshotTree,
+    runtime: Handle,
+}
+
+#[derive(Clone)]
+pub enum Node {
+    Live(Id),
+    Past(PastNode),
+}
+
+struct Page {
+    names: Vec<(Name, Option<Node>)>,
+    /// Where the next begins.
+    next: Option<u64>,
+}
+
+impl Tree {
+    pub fn beside(place: &Place) -> Result<Arc<Tree>> {
+        let machine = Some(this_machine("")?);
+        let name = baton_net::AdminClient::NAME.into();
+        let client =
+            Client::new(place.host.clone(), Options { name, machine, ..Options::default() });
+        let snapshots = SnapshotTree::new(client.clone());
+        Ok(Arc::new(Tree { client, snapshots, runtime: Handle::current() }))
+    }
+
+    /// So that no writer has to wait for its lease. It has written nothing, so nothing can fail.
+    pub async fn leave(&self) {
+        drop(self.client.shutdown().await);
+    }
+
+    pub async fn snapshot(&self, volume: Id, name: &Name) -> Result<Option<Node>> {
+        let list = self.snapshots.entrance(volume, DIRECTORY).await?;
+        let list = list.context("the volume has a file called .snapshot; rename that")?;
+        self.lookup(&Node::Past(list), name).await
+    }
+
+    pub async fn lookup(&self, dir: &Node, name: &Name) -> Result<Option<Node>> {
+        Ok(match dir {
+            Node::Live(id) => {
+                self.client.lookup(*id, name).await?.value.map(|it| Node::Live(it.id))
+            }
+            Node::Past(it) => self.snapshots.lookup(it, name.as_bytes()).await?.map(Node::Past),
+        })
+    }
+
+    pub async fn attr(&self, node: &Node) -> Result<Attr> {
+        Ok(match node {
+            Node::Live(id) => self.client.stat(*id).await?.value,
+            Node::Past(it) => it.attr.clone(),
+        })
+    }
+
+    async fn page(&self, dir: &Node, after: u64) -> Result<Page> {
+        Ok(match dir {
+            Node::Live(id) => {
+                let page = self.client.readdir(*id, NameHash(after)).await?;
+                let next = page.names.last().map_or(after, |it| it.0.hashed().0);
+                let names =
+                    page.names.into_iter().map(|(name, it)| (name, Some(Node::Live(it.id))));
+                Page { names: names.collect(), next: page.more.then_some(next) }
+            }
+            Node::Past(dir) => {
+                let all = self.snapshots.list(dir, after, usize::MAX).await?;
+                let next = all.last().map(|it| it.cookie);
+                let named = all.into_iter().filter(|it| it.name != "." && it.name != "..");
+                let names = named.map(|it| Ok((Name::new(&it.name[..])?, it.node.map(Node::Past))));
+                Page { names: names.collect::<Result<_>>()?, next }
+            }
+        })
+    }
+}
+
+#[derive(Clone)]
+pub struct Folder {
+    tree: Arc<Tree>,
+    node: Node,
+    /// What the names led to when they were listed.
+    listed: Arc<Mutex<FxHashMap<Name, Node>>>,
+}
+
+impl Folder {
+    pub fn new(tree: &Arc<Tree>, node: Node) -> Arc<Folder> {
+        Arc::new(Folder { tree: tree.clone(), node, listed: Arc::default() })
+    }
+
+    fn lookup(&self, name: &Name) -> Result<Option<Node>> {
+        let listed = self.listed.lock().get(name).cloned();
+        match listed {
+            None => self.tree.runtime.block_on(self.tree.lookup(&self.node, name)),
+            listed => Ok(listed),
+        }
+    }
+
+    fn child(&self, name: &Name) -> Result<Node> {
+        self.lookup(name)?.context("it has been removed meanwhile")
+    }
+
+    fn content(&self, file: &Item) -> Result<Content> {
+        let open = match self.child(&file.name)? {
+            Node::Live(id) => Open::Live(self.tree.client.open(id, Access::Read)),
+            Node::Past(node) => Open::Past(node),
+        };
+        Ok(Content { tree: self.tree.clone(), open })
+    }
+}
+
+impl Directory for Folder {
+    fn attrs(&self, name: Option<&Name>) -> Result<Attrs> {
+        let node = name.map_or(Ok(self.node.clone()), |it| self.child(it))?;
+        let attr = self.tree.runtime.block_on(self.tree.attr(&node))?;
+        // An empty file is never read, and may have lost all that it had.
+        if let Node::Live(id) = node
+            && self.tree.client.is_suspect(id)
+        {
+            self.tree.runtime.block_on(self.tree.client.open(id, Access::Read).check_readable())?;
+        }
+        Ok(Attrs::of(&attr))
+    }
+
+    fn has(&self, name: &Name) -> Result<bool> {
+        Ok(self.lookup(name)?.is_some())
+    }
+
+    fn list(&self) -> Result<Listing> {
+        let (Folder { tree, node, listed }, mut after) = (self.clone(), Some(0));
+        let pages = std::iter::from_fn(move || {
+            Some(match tree.runtime.block_on(tree.page(&node, after.take()?)) {
+                Ok(Page { names, next }) => {
+                    let mut listed = listed.lock();
+                    if listed.len() > LISTED_MAX {
+                        listed.clear();
+                    }
+                    listed
+                        .extend(names.iter().filter_map(|it| Some((it.0.clone(), it.1.clone()?))));
+                    after = next;
+                    Vec::from_iter(names.into_iter().map(|it| Ok(it.0)))
+                }
+                Err(error) => vec![Err(error)],
+            })
+        });
+        Ok(Box::new(pages.flatten()))
+    }
+
+    fn enter(&self, subdirectory: &Item) -> Result<Arc<dyn Directory>> {
+        Ok(Folder::new(&self.tree, self.child(&subdirectory.name)?))
+    }
+
+    fn open(&self, file: &Item) -> Result<Arc<dyn Data>> {
+        Ok(Arc::new(self.content(file)?))
+    }
+
+    fn read_small(&self, file: &Item) -> Result<Vec<u8>> {
+        let content = self.content(file)?;
+        let read = async {
+            let bytes = content.reader().window(0..file.attrs.len()).await?;
+            content.check(file.attrs.version).await.map(|()| bytes)
+        };
+        Ok(self.tree.runtime.block_on(read)?.into())
+    }
+
+    fn descriptor(&self) -> Option<&OwnedFd> {
+        None
+    }
+
+    fn live_id(&self) -> Option<Id> {
+        match self.node {
+            Node::Live(id) => Some(id),
+            Node::Past(_) => None,
+        }
+    }
+}
+
+struct Content {
+    tree: Arc<Tree>,
+    open: Open,
+}
+
+enum Open {
+    Live(File),
+    Past(PastNode),
+}
+
+impl Content {
+    fn reader(&self) -> Reader<'_> {
+        match &self.open {
+            Open::Live(file) => Reader::Live(file),
+            Open::Past(node) => Reader::Past(&self.tree.snapshots, node),
+        }
+    }
+
+    async fn check(&self, version: Version) -> Result<()> {
+        let Open::Live(file) = &self.open else { return Ok(()) };
+        let now = Attrs::of(&file.attr().await?.value).version;
+        ensure!(now == version, "it changed while it was being read");
+        Ok(file.check_readable().await?)
+    }
+
+    /// Where the first data from `offset` on begins, and what `take` makes of the file from there.
+    fn next<T>(
+        &self,
+        offset: u64,
+        version: Version,
+        take: impl AsyncFnOnce(u64) -> Result<T, Error>,
+    ) -> Result<Option<(u64, T)>> {
+        self.tree.runtime.block_on(async {
+            let start = match &self.open {
+                Open::Live(file) => file.seek_data(offset).await,
+                Open::Past(node) => self.tree.snapshots.seek(node, offset, true).await,
+            };
+            let next = match start {
+                Err(Error::NoData) => None,
+                start => {
+                    let start = start?.min(version.size);
+                    Some((start, take(start).await?))
+                }
+            };
+            self.check(version).await.map(|()| next)
+        })
+    }
+}
+
+impl Data for Content {
+    fn next_data(&self, offset: u64, version: Version) -> Result<Option<(u64, Bytes)>> {
+        self.next(offset, version, async |start| {
+            let mut end = start;
+            for extent in self.reader().excerpt(start..start + WINDOW).await?.extents {
+                end = if extent.offset == end { extent.end() } else { end };
+            }
+            self.reader().window(start..end).await
+        })
+    }
+
+    fn next_excerpt(&self, offset: u64, version: Version) -> Result<Option<Excerpt>> {
+        let excerpt = async |start| self.reader().excerpt(start..version.size).await;
+        Ok(self.next(offset, version, excerpt)?.map(|(_, it)| it))
+    }
+}
