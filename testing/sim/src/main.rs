@@ -62,10 +62,14 @@ struct Arguments {
     /// Give no seed keepers. It can be combined with any other mode.
     #[arg(long, conflicts_with_all = ["keepers", "digest"])]
     no_keepers: bool,
+    /// Let the store copy the blocks of a third of the writes. It can be combined with any other mode.
+    #[arg(long, conflicts_with = "digest")]
+    copies: bool,
 }
 
 async fn workload(arguments: Arguments) {
     world().shuns_keepers.set(arguments.no_keepers);
+    world().copies_blocks.set(arguments.copies);
     let Arguments { unpacks, damage, gateways, squashed, slow_store, strained, .. } = arguments;
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
@@ -164,7 +168,8 @@ fn campaign(arguments: &Arguments) -> bool {
             ""
         };
         let log = if arguments.no_keepers { " --no-keepers" } else { "" };
-        println!("To see why, run again with{flag}{log} --trace {seed}");
+        let copies = if arguments.copies { " --copies" } else { "" };
+        println!("To see why, run again with{flag}{log}{copies} --trace {seed}");
     }
     failed == 0
 }

@@ -119,7 +119,9 @@ impl Story {
                 Effect::Send(_, ToShard::Deadline(_)) => {}
                 Effect::Send(link, message) => self.sent.push_back((link.shard, message)),
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
-                Effect::Upload { block, .. } => self.uploads.push(block),
+                Effect::Upload { block, .. } | Effect::Copy { block, .. } => {
+                    self.uploads.push(block)
+                }
                 Effect::Discard { block, .. } => self.discards.push(block),
                 Effect::Watched { .. } | Effect::Warn(..) => {}
                 Effect::CatchUp(..) => self.catch_ups += 1,

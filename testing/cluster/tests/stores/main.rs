@@ -1,5 +1,6 @@
 //! Real mounts on every kind of store, and on stores that are full, failing or damaged.
 
+mod copies;
 mod keyless;
 mod packs;
 mod procedures;

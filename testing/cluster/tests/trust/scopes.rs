@@ -8,7 +8,9 @@ use baton_protocol::message::Fact;
 use baton_protocol::pack::{PackId, Part};
 use baton_protocol::snapshot::{Era, PastRead};
 use baton_protocol::volume::QuotaChange;
-use baton_protocol::{AttrChange, BlockId, Error, Id, NameHash, Op, Outcome, Rename, block};
+use baton_protocol::{
+    AttrChange, BlockId, Error, Id, NameHash, Op, Original, Outcome, Rename, block,
+};
 use baton_testing::{Cluster, refusal};
 
 use crate::forgeries::{Link, name};
@@ -97,8 +99,11 @@ fn a_modified_client_gets_nothing_outside_its_volumes() {
                 vendor.is_refused(Request::Pack { pack, offset: 0, len: 3 }, &[], "volumes");
             }
             assert_eq!(vendor.ask(read(our_frame.id), &[]), [const { Some(Reply::Missing) }; 2]);
-            let block = own_block(secret, 1);
+            let (theirs, block) = (block, own_block(secret, 1));
             vendor.is_refused(Request::Write { file, block, secret }, &body, "volumes");
+            let original = Original { file, block: theirs, len: 100, hash: Default::default() };
+            let copy = Request::Copy { file: our_frame.id, block, secret, original };
+            vendor.is_refused(copy, &[], "volumes");
         }
     }
 }

@@ -334,7 +334,13 @@ impl Opened {
 
     pub async fn write(&self, cells: Range<u64>) -> Result<Stamp> {
         let (file, handle, stamp) = (self.id, self.handle, self.actor.cluster.serial());
-        let call = self.file.write(self.bytes(&cells).0, self.data(stamp, cells.end - cells.start));
+        let (offset, data) = (self.bytes(&cells).0, self.data(stamp, cells.end - cells.start));
+        let call = async {
+            match world().copies_blocks.get() && stamp % 3 == 0 {
+                true => super::copies::write(&self.file, offset, data).await,
+                false => self.file.write(offset, data).await,
+            }
+        };
         let ask = Ask::Write { file, handle, cells, stamp };
         self.actor.record_in(self.generation, ask, call, done).await.map(|()| stamp)
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Host, Link, Space, Upload, Uploaded, Uploading};
+use baton_client::{BlockCopy, Copied, Host, Link, Space, Upload, Uploaded, Uploading};
 use baton_protocol::message::Rights;
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
@@ -119,6 +119,10 @@ impl Host for SimulatedHost {
                 Store::execute(self.pid, upload.into_put()).map_ok(|_| Uploaded::Stored).boxed()
             }
         }
+    }
+
+    fn copy(&self, copy: BlockCopy) -> BoxFuture<'static, Result<Copied, StoreError>> {
+        super::copies::by(self, copy)
     }
 
     fn upload_by_gateway(&self, upload: Upload) -> Option<Uploading> {

@@ -1,6 +1,7 @@
 //! batonfs itself, wired into the world: real shards, real failover monitors and real clients.
 
 mod actor;
+mod copies;
 mod gateway;
 mod host;
 mod keeper;

@@ -31,6 +31,8 @@ pub struct World {
     pub dice: Dice,
     /// A random run keeps its logs as objects, whatever its seed.
     pub shuns_keepers: Cell<bool>,
+    /// A third of the writes are copies of blocks, as by `copy_file_range`.
+    pub copies_blocks: Cell<bool>,
     pub net: Net,
     pub store: Store,
     pub rules: Rules,
@@ -104,6 +106,7 @@ pub fn simulate<T: 'static>(
         seed,
         dice: Dice::new(seed),
         shuns_keepers: Cell::default(),
+        copies_blocks: Cell::default(),
         net: Net::default(),
         store: Store::default(),
         rules: Rules::default(),

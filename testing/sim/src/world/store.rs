@@ -52,6 +52,8 @@ pub struct Store {
     pub etags: Cell<bool>,
     /// What delays the clients' blocks is their own links, so no server vouches for them.
     pub are_links_thin: Cell<bool>,
+    /// The blocks that are only there to be copied. No file has them.
+    pub originals: RefCell<BTreeMap<baton_protocol::BlockHash, Bytes>>,
     objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
     /// Each key that was ever damaged, with the true object until it is put back, replaced or deleted.
     damaged: RefCell<BTreeMap<String, Option<(Bytes, Version)>>>,
@@ -63,6 +65,7 @@ pub struct Store {
 impl Default for Store {
     fn default() -> Store {
         Store {
+            originals: RefCell::default(),
             weather: Cell::new(Weather::calm(Duration::from_micros(400))),
             room: Cell::new(Room::Plenty),
             refusing: Cell::default(),

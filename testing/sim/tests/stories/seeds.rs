@@ -83,6 +83,22 @@ fn random_runs_through_gateways_keep_every_promise() {
     }
 }
 
+#[test]
+fn random_runs_that_copy_blocks_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let run = async || {
+        baton_sim::world::world().copies_blocks.set(true);
+        workload::run(false).await
+    };
+    let campaign = Campaign::of(0..100, threads, run, |_, _| {});
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
+        panic!(
+            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --copies --trace {seed}"
+        );
+    }
+    assert!(campaign.counts.contains_key("writes that were copies"));
+}
+
 /// Any change of the cores may give the seed another run, so it may also pass.
 fn show_by_seed<F>(bug: &str, symptom: &str, seed: u64, run: impl FnOnce() -> F)
 where

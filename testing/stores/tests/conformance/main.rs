@@ -43,6 +43,7 @@ on_every_store!(
     trimming_a_log_takes_only_the_records_that_it_names,
     a_record_survives_the_deletion_of_its_last_neighbour,
     a_tour_has_each_key_once_and_goes_on_from_any_mark,
+    a_copy_of_a_block_outlives_its_original_and_replaces_nothing,
     a_key_may_begin_another,
     a_bad_key_is_refused,
     a_condition_that_fails_changes_nothing,

@@ -1,7 +1,8 @@
 //! What `baton_protocol::store` promises.
 
+use baton_protocol::{BlockId, Id, Original, block};
 use baton_store::Condition::{self, Absent, Always, Matches};
-use baton_store::{StoreError, Version};
+use baton_store::{StoreError, Version, copy_block};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -41,6 +42,24 @@ pub async fn large_and_empty_objects_come_back_whole(store: Handle) {
     }
     let middle = store.range("snap/0/1", 1 << 20, 9 << 20).await.unwrap();
     assert!(middle == noise[1 << 20..10 << 20]);
+}
+
+pub async fn a_copy_of_a_block_outlives_its_original_and_replaces_nothing(store: Handle) {
+    let (file, block, len) = (Id::ROOT, BlockId::FIRST, 300_000);
+    let (body, hash) = block::encode(&[vec![7; len as usize]]);
+    let original = Original { file, block, len, hash };
+    let copy = async |key: &str| copy_block(&*store.store, original, key.into()).await;
+    assert_eq!(copy("data/copy").await, Ok(false));
+    store.put(&block.key(file), body.clone(), Always).await.unwrap();
+    store.put("data/taken", "another block", Always).await.unwrap();
+
+    assert_eq!([copy("data/copy").await, copy("data/copy").await], [Ok(true), Ok(true)]);
+    assert!(matches!(copy("data/taken").await, Err(StoreError::Refused(_))));
+    assert_eq!(store.body("data/taken").await, "another block");
+    store.put(&block.key(file), body.slice(1..), Always).await.unwrap();
+    assert_ne!(copy("data/short").await, Ok(true));
+    store.delete(&block.key(file)).await;
+    assert!(store.body("data/copy").await == body);
 }
 
 /// As a shard names it. RADOS keeps these apart from other objects.

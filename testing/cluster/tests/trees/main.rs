@@ -1,5 +1,7 @@
 //! `baton import`, `du` and `rm`, judged through a mount.
 
+mod clones;
+
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
@@ -36,10 +38,8 @@ fn acl() -> Vec<u8> {
     [&[2, 0, 0, 0], entries.as_flattened().as_flattened()].concat()
 }
 
-#[test]
-fn every_kind_of_file_is_imported_counted_and_removed() {
-    let cluster = Cluster::builder().tls().gateways(1).start();
-    let (source, copy) = (source(&cluster), cluster.mount(0).join("moana"));
+fn every_kind_of_file(cluster: &Cluster) -> PathBuf {
+    let source = source(cluster);
     let at = |name: &str| source.join(name);
     ["shot/empty", "frames"].iter().for_each(|it| fs::create_dir_all(at(it)).unwrap());
     for len in [0, 1, 16 << 10, (16 << 10) + 1, 4 * MIB, 9 * MIB + 3] {
@@ -71,7 +71,14 @@ fn every_kind_of_file_is_imported_counted_and_removed() {
         lsetxattr(at(name), attribute, &value, XattrFlags::empty()).unwrap();
     }
     fs::set_permissions(at("shot/16385"), PermissionsExt::from_mode(0o6750)).unwrap();
+    source
+}
 
+#[test]
+fn every_kind_of_file_is_imported_counted_and_removed() {
+    let cluster = Cluster::builder().tls().gateways(1).start();
+    let (source, copy) = (every_kind_of_file(&cluster), cluster.mount(0).join("moana"));
+    let at = |name: &str| source.join(name);
     cluster.baton(&["volume", "create", "/moana"]);
     let report = cluster.json(&["import", text(&source), "/moana"]);
     assert_eq!([&report["files"], &report["hard_links"], &report["directories"]], [1215, 2, 3]);
