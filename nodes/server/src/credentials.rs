@@ -27,6 +27,9 @@ const ATTEMPTS: usize = 100;
 impl objects::Object for Authority {
     fn seal(&self, key: &str) -> Bytes {
         match self.scopes() {
+            scopes if self.issued().iter().any(|it| it.role == Role::Monitor) => {
+                Level::L18.seal(key, &(self, scopes, &self.unconfirmed))
+            }
             scopes if !self.unconfirmed.is_empty() => {
                 Level::L17.seal(key, &(self, scopes, &self.unconfirmed))
             }

@@ -154,7 +154,7 @@ impl GatewayProcess {
                     connection.send(&Welcome::Accepted { term: 0 }).await?;
                     let reply = match connection.recv().await? {
                         Request::Status => Reply::GatewayStatus(Box::new(self.status())),
-                        Request::Delayed => Reply::Delayed(self.gateway.delayed()),
+                        Request::Delayed if rights.admin => Reply::Delayed(self.gateway.delayed()),
                         _ => Reply::Failed("a gateway tells only of itself".into()),
                     };
                     connection.send(&reply).await

@@ -75,6 +75,10 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
     assert!(root.join("sbin/umount.fuseblk.baton").is_file());
     assert!(root.join("usr/share/bash-completion/completions/baton").is_file());
     assert!(root.join("usr/share/batonfs/alerts.yml").is_file());
+    for page in ["man1/baton.1", "man1/baton-volume-create.1", "man8/mount.baton.8"] {
+        let page = root.join(format!("usr/share/man/{page}.gz"));
+        assert!(stdout(Command::new("zcat").arg(page)).contains(".SH SYNOPSIS"));
+    }
 
     let units: Vec<_> = fs::read_dir(root.join("lib/systemd/system")).unwrap().collect();
     assert_eq!(units.len(), 6);

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use baton_protocol::Level;
+use baton_testing::tree::describe;
 use baton_testing::{Cluster, eventually, refusal};
 
 const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../formats/stores");
@@ -56,6 +57,28 @@ fn a_store_of_level_14_is_read_whole_before_and_after_its_upgrade() {
 #[test]
 fn a_store_of_level_15_is_read_whole_before_and_after_its_upgrade() {
     is_read_whole_before_and_after_its_upgrade(Level::L15);
+}
+
+#[test]
+fn a_store_of_level_17_is_read_whole_with_what_only_its_keepers_have_and_so_is_its_mirror() {
+    let cluster = Cluster::builder().prepare();
+    let dir = cluster.dir().to_str().unwrap();
+    output("tar", &["-xzf", "17.tar.gz", "-C", dir]);
+    cluster.up();
+    let (root, expected) = (cluster.mount(0), lines(output("zcat", &["17.txt.gz"])));
+    assert_shows(&root, &expected);
+    assert_eq!((cluster.status().level, highest_level(&cluster)), (Level::L17, Level::L17));
+    cluster.baton(&["upgrade"]);
+    cluster.down();
+    cluster.up();
+    assert_eq!(cluster.status().level, Level::NEWEST);
+    assert_shows(&root, &expected);
+    let losses = cluster.command(&["losses"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&losses.stdout).contains("/lost"), "{losses:?}");
+    assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
+
+    cluster.baton(&["restore", &format!("{dir}/mirror"), "/restored"]);
+    assert_eq!(describe(&root.join("restored")), describe(&root.join("volume/.snapshot/final")));
 }
 
 fn is_read_whole_before_and_after_its_upgrade(level: Level) {

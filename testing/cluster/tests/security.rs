@@ -103,6 +103,37 @@ fn a_bad_credential_or_junk_gets_a_clear_refusal_and_disturbs_nobody() {
 }
 
 #[test]
+fn a_monitor_sees_how_the_cluster_is_and_can_change_nothing() {
+    let cluster = Cluster::builder().servers(2).gateways(1).mounts(1).tls().start();
+    fs::create_dir(cluster.mount(0).join("shot")).unwrap();
+    let monitor = issue(&cluster, "web", &["--role=monitor"]);
+    let status = cluster.json(&["status", "--credential", &monitor]);
+    assert_eq!([&status["servers"][1]["up"], &status["gateways"][0]["up"]], [true, true]);
+    assert!(cluster.baton(&["clients", "--credential", &monitor]).contains("mount-0"));
+    assert!(cluster.json(&["top", "--credential", &monitor])["trouble"].is_null());
+    for order in [
+        &["balancer", "off"][..],
+        &["drain", "server-1"],
+        &["evict", "mount-0"],
+        &["move", "/shot", "--to=server-1"],
+        &["volume", "create", "/moana"],
+        &["rm", "/shot"],
+    ] {
+        let done =
+            cluster.command(&[order, &["--credential", &monitor]].concat()).output().unwrap();
+        assert_eq!(done.status.code(), Some(1), "{order:?}: {done:?}");
+    }
+    assert!(!cluster.status().orders.balancer_off);
+    assert_eq!(cluster.server_of("/shot"), "server-0");
+
+    let older = Cluster::builder().servers(1).mounts(0).keepers(0).start();
+    let (dir, file) = (older.dir().to_str().unwrap(), format!("{monitor}.2"));
+    let issuing =
+        older.command(&["credential", "issue", dir, "web", "--role=monitor", "--output", &file]);
+    assert!(refusal(issuing).contains("baton upgrade"));
+}
+
+#[test]
 fn a_server_off_loopback_wants_a_credential_without_being_told_to() {
     let cluster = Cluster::builder().servers(1).mounts(0).start();
     let (address, store) = (&cluster.addresses()[0], cluster.dir().join("store"));

@@ -34,6 +34,15 @@ fn df(path: &Path) -> [u64; 4] {
 }
 
 #[test]
+fn a_new_volume_has_the_owner_group_and_mode_that_it_is_given() {
+    use std::os::unix::fs::MetadataExt;
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    cluster.baton(&["volume", "create", "/moana", "--owner=daemon", "--group=5001", "--mode=2775"]);
+    let top = fs::metadata(cluster.mount(0).join("moana")).unwrap();
+    assert_eq!((top.uid(), top.gid(), top.mode()), (1, 5001, 0o42775));
+}
+
+#[test]
 fn a_runaway_job_stops_at_its_own_quota_and_loses_nothing_that_it_has_written() {
     let cluster = Cluster::start();
     cluster.baton(&["volume", "create", "/moana", "--quota", "120M", "--files", "1.2k"]);

@@ -8,6 +8,9 @@ The store is left as by a power cut in an outage. Shard 0 has an undelivered mov
 undecided rename into shard 2, whose last changes are only in a deposit. Every shard has a log tail,
 and shard 3 a checkpoint with holds, a lock and an orphan. From level 14 on there is a volume.
 From 15 on it has a snapshot, and imports have left whole heads, and packed puts in a log.
+
+From level 17 on it is left with its keepers' disks instead, which have changes that the store lacks.
+It has a record of a lost write, and a mirror beside it.
 """
 
 import fcntl
@@ -82,12 +85,13 @@ def wait_until(has_happened: Callable[[], object]) -> None:
         time.sleep(0.02)
 
 
+def run(*command: str | Path) -> str:
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
 def make(binary: str, level: str, top: Path) -> None:
     root, store = top / "mnt/0", top / "store"
     os.environ["BATON_CLUSTER"] = str(top)
-
-    def run(*command: str | Path) -> str:
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def start(*command: str | Path) -> subprocess.Popen[bytes]:
         return subprocess.Popen(command, stderr=subprocess.DEVNULL)
@@ -149,7 +153,42 @@ def make(binary: str, level: str, top: Path) -> None:
             process.wait()
     finally:
         subprocess.run(["umount", "-l", root, *blocked], check=False)
-    run("tar", "-C", top, "--sort=name", "-czf", HERE / f"{level}.tar.gz", "store", "cluster.json")
+    pack(top, level, [], expected)
+
+
+def make_with_keepers(binary: str, level: str, top: Path) -> None:
+    root, index = top / "mnt/0", top / "store/index"
+    os.environ["BATON_CLUSTER"] = str(top)
+    run(binary, "up", top, "--servers=2", "--mounts=2", "--read-lease=4s", "--write-lease=8s")
+    try:
+        run(binary, "balancer", "off")
+        run(binary, "volume", "create", "/volume")
+        run(binary, "pin", "/volume", "--to", "server-1")
+        fill(root / "paged", 1500)
+        fill(root / "volume", 3)
+        run(binary, "snapshot", "create", "volume@final")
+        run(binary, "mirror", "volume", top / "mirror")
+        lost = os.open(top / "mnt/1/lost", os.O_CREAT | os.O_WRONLY)
+        os.write(lost, pattern(100_000))
+        os.kill(int((top / "run/mount-1.pid").read_text()), signal.SIGKILL)
+        (root / "lost").stat()
+        run("sync", "-f", root)
+        list(describe(root))
+        run("mount", "--bind", "-o", "ro", index, index)
+        for folder in [root, root / "volume"]:
+            (folder / "kept").symlink_to("only the keepers have this")
+        expected = list(describe(root))
+        for pid in sorted(top.glob("run/*.pid"), reverse=True):
+            if pid.stem != "mount-1":
+                os.kill(int(pid.read_text()), signal.SIGKILL)
+    finally:
+        subprocess.run(["umount", "-l", root, top / "mnt/1", index], check=False)
+    pack(top, level, ["keepers", "mirror"], expected)
+
+
+def pack(top: Path, level: str, more: list[str], expected: list[str]) -> None:
+    archive = HERE / f"{level}.tar.gz"
+    run("tar", "-C", top, "--sort=name", "-czf", archive, "store", "cluster.json", *more)
     (HERE / f"{level}.txt.gz").write_bytes(gzip.compress("".join(expected).encode()))
 
 
@@ -157,7 +196,7 @@ if __name__ == "__main__":
     match sys.argv[1:]:
         case ["make", binary, level]:
             with tempfile.TemporaryDirectory() as scratch:
-                make(binary, level, Path(scratch))
+                (make_with_keepers if int(level) >= 17 else make)(binary, level, Path(scratch))
         case ["describe", mount]:
             sys.stdout.writelines(describe(Path(mount)))
         case _:

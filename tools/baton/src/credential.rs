@@ -10,7 +10,7 @@ use baton_net::security::{Issued, Role};
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::permission::{Identities, Ids};
 use baton_protocol::volume::VolumeReport;
-use baton_protocol::{Id, Name, SCOPE_MAX, Scope, Timestamp};
+use baton_protocol::{Id, Level, Name, SCOPE_MAX, Scope, Timestamp};
 use baton_server::{FileSystem, Roster, credentials};
 use baton_store::Store;
 use serde_json::json;
@@ -39,7 +39,7 @@ enum Verb {
         store: StoreArg,
         /// What to revoke it by. Use a name again to renew its credential
         name: String,
-        /// read-only, root-squashed, read-write, admin, server, or keeper, which is for the keeper of
+        /// read-only, root-squashed, read-write, monitor, admin, server, or keeper, which is for the keeper of
         /// that name, and is neither listed nor revoked and never expires
         #[arg(long)]
         role: Role,
@@ -97,7 +97,8 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
     match verb {
         Verb::Issue { store, name, role, users, groups, volumes, valid_for, output } => {
             ensure!(
-                volumes.is_empty() || !matches!(role, Role::Admin | Role::Server | Role::Keeper),
+                volumes.is_empty()
+                    || !matches!(role, Role::Admin | Role::Monitor | Role::Server | Role::Keeper),
                 "--volumes cannot bind the role {role}; choose read-write, root-squashed or read-only"
             );
             ensure!(
@@ -109,7 +110,13 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             if role == Role::Keeper {
                 issue_to_keeper(&FileSystem::open(&store.url()).await?, &name, &file).await?;
             } else {
-                let store = store.open().await?;
+                let url = store.url();
+                ensure!(
+                    role != Role::Monitor
+                        || FileSystem::open(&url).await?.superblock.level >= Level::L18,
+                    "the role monitor needs level 18; add keepers if there are none, and run `baton upgrade`"
+                );
+                let store = FileSystem::open_even_if_damaged(&url).await?;
                 let role = (role, Identities { users, groups }, scope_of(&*store, &volumes).await?);
                 issue(&*store, &name, role, valid_for, &file).await?;
             }

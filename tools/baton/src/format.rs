@@ -46,7 +46,7 @@ pub async fn run(Args { url, leases, .. }: Args) -> anyhow::Result<()> {
     say!("Formatted. Next, start three keepers, as `baton keeper --help` says, and:");
     say!("  baton keepers add {url} NAME=HOST:PORT NAME=HOST:PORT NAME=HOST:PORT");
     say!("  baton server {url} --name NAME --listen HOST:PORT");
-    say!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
+    say!("Clients off loopback need: baton credential issue {url} NAME --role root-squashed");
     if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {
         say!("Clients will hold keys to the metadata too; METADATA,data=DATA keeps it apart.");
     }

@@ -12,7 +12,7 @@ use crate::server::SecurityArgs;
 pub struct Args {
     /// The store, as the servers are given it
     url: String,
-    #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address_to_listen_at, required_unless_present = "forget")]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = crate::input::host_to_listen_at::<{ crate::input::GATEWAY_PORT }>, required_unless_present = "forget")]
     listen: Option<String>,
     /// Where mounts find it, if not at --listen
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::input::address)]

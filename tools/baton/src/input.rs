@@ -7,6 +7,9 @@ use anyhow::{Context, bail, ensure};
 use baton_protocol::Name;
 use bytesize::ByteSize;
 
+pub const SERVER_PORT: u16 = 7420;
+pub const GATEWAY_PORT: u16 = 7430;
+pub const KEEPER_PORT: u16 = 7440;
 /// Every writer waits this long for a reader that has died.
 const READ_LEASE_MAX: Duration = Duration::from_secs(5 * 60);
 /// And everybody this long for a writer that has died.
@@ -22,9 +25,26 @@ const COUNT_MAX: u64 = 1_000_000_000_000_000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limit(pub Option<u64>);
 
-/// Each must be well formed, although one that answers is enough.
+/// Each must be well formed, although one that answers is enough. In `a,b:7500` the port may be meant for both, so
+/// all have one or none has.
 pub fn addresses(list: &str) -> anyhow::Result<Vec<String>> {
-    list.split(',').map(address).collect()
+    let has_ports = list.split(',').any(has_a_port);
+    let each = |it| if has_ports { address(it) } else { address(&or_port::<SERVER_PORT>(it)) };
+    list.split(',').map(each).collect()
+}
+
+fn has_a_port(text: &str) -> bool {
+    text.contains(':') && !text.ends_with(']')
+}
+
+/// Gives a host the usual port of its role, unless it has one.
+pub fn or_port<const PORT: u16>(text: &str) -> String {
+    let is_bare = !has_a_port(text) && !text.is_empty() && !text.contains('/');
+    if is_bare { format!("{text}:{PORT}") } else { text.into() }
+}
+
+pub fn host_to_listen_at<const PORT: u16>(text: &str) -> anyhow::Result<String> {
+    address_to_listen_at(&or_port::<PORT>(text))
 }
 
 /// What is mounted: some addresses, and perhaps a volume, as in `a:7420,b:7420:/moana`.
@@ -208,6 +228,17 @@ mod tests {
     }
 
     #[test]
+    fn a_list_without_ports_gets_the_usual_one() {
+        let all = addresses("mds-a,10.0.0.1,[::1]").unwrap();
+        assert_eq!(all, ["mds-a:7420", "10.0.0.1:7420", "[::1]:7420"]);
+        assert_eq!(source("a,b:/moana").unwrap().0, ["a:7420", "b:7420"]);
+        assert_eq!(host_to_listen_at::<GATEWAY_PORT>("0.0.0.0").unwrap(), "0.0.0.0:7430");
+        for bad in ["", "a,", "a,b:7500", "7420", "::1", "a/moana", "a b", "10.0.1", "[a]"] {
+            assert!(addresses(bad).is_err(), "{bad:?} is taken");
+        }
+    }
+
+    #[test]
     fn a_mount_may_name_one_volume_after_its_addresses() {
         let volume = |text| source(text).unwrap().1.map(|it| it.to_string());
         assert_eq!(["a:1", "a:1:/"].map(volume), [None, None]);
@@ -216,7 +247,7 @@ mod tests {
             ["moana"; 2]
         );
         for bad in
-            ["a:/moana", "a:1/moana", "a:1:moana", "a:1:/moana/shot", "a:1:/moana,b:2", ":/moana"]
+            ["a/moana", "a:1/moana", "a:1:moana", "a:1:/moana/shot", "a:1:/moana,b:2", ":/moana"]
         {
             assert!(source(bad).is_err(), "{bad:?} is taken");
         }

@@ -1,6 +1,7 @@
 //! The cluster that a command works on, and the servers that it names.
 
 use std::ffi::OsStr;
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::local::{ADMIN, Local};
 
 #[derive(clap::Args)]
 pub struct Target {
-    /// A directory made by `baton up`, or the HOST:PORT of one or more servers
+    /// A directory made by `baton up`, or the HOST[:PORT] of one or more servers
     #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS", value_parser = ClusterParser)]
     pub cluster: Option<Cluster>,
     /// A file from `baton credential issue`. Servers off loopback want one
@@ -93,8 +94,12 @@ fn cluster(text: &str) -> anyhow::Result<String> {
     Ok(text.into())
 }
 
+/// A word that is neither a directory nor a known host is more likely a mistyped directory.
 fn is_directory(cluster: &str) -> bool {
-    Path::new(cluster).is_dir() || !cluster.contains(':')
+    let is_host = || (cluster, input::SERVER_PORT).to_socket_addrs().is_ok();
+    Path::new(cluster).is_dir()
+        || cluster.contains('/') && !cluster.contains(':')
+        || !cluster.contains([':', ',']) && !is_host()
 }
 
 pub async fn connect(

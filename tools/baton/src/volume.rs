@@ -5,12 +5,13 @@ use baton_client::{Client, Error, Options, RealHost, Volumes};
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::snapshot::Schedule;
 use baton_protocol::volume::{Quota, QuotaChange, VOLUMES_MAX, Volume, VolumeReport};
-use baton_protocol::{Error as Refusal, Id, Kind, Level, Name, NewInode};
+use baton_protocol::{Error as Refusal, Id, Level, Name};
 use serde_json::json;
 
 use crate::input::{self, Limit};
 use crate::object::{Object, Purpose};
 use crate::output::{Output, age, bytes, table};
+use crate::ownership::Ownership;
 use crate::schedule;
 use crate::target::Target;
 
@@ -32,9 +33,16 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Make an empty volume in the root. It belongs to whoever runs this, as after `mkdir`
-    #[command(after_help = "Example:\n  baton volume create /moana --quota 500TiB --files 200M")]
-    Create(Setting),
+    /// Make an empty volume in the root
+    #[command(
+        after_help = "Example:\n  baton volume create /moana --quota 500TiB --group artists --mode 2775"
+    )]
+    Create {
+        #[command(flatten)]
+        setting: Setting,
+        #[command(flatten)]
+        ownership: Ownership,
+    },
     /// Change a volume's quota, or its schedule of snapshots. A quota below its usage removes nothing
     #[command(after_help = "Example:\n  baton volume set /moana --quota 1.5PiB --files none")]
     Set(Setting),
@@ -85,7 +93,7 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
         bail!("there is nothing to set; give --quota, --files or --keep");
     }
     let (named, keep) = match &verb {
-        Verb::Create(it) | Verb::Set(it) => (&it.named, &it.keep),
+        Verb::Create { setting: it, .. } | Verb::Set(it) => (&it.named, &it.keep),
         Verb::Remove(named) => (named, &None),
         Verb::List => {
             let client = client_of(&target.connect().await?, false)?;
@@ -97,7 +105,9 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
     let client = client_of(&dialer, true)?;
     ensure!(keep.is_none() || dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
     let outcome = match &verb {
-        Verb::Create(setting) => create(&dialer, &client, (&volume.name, setting), &output).await,
+        Verb::Create { setting, ownership } => {
+            create(&dialer, &client, (&volume.name, setting), ownership, &output).await
+        }
         Verb::Set(setting) => set(&client, (&volume, setting), &output).await,
         _ => remove(&client, &volume, &output).await,
     };
@@ -133,13 +143,12 @@ async fn create(
     dialer: &Dialer,
     client: &Client,
     (name, setting): (&Name, &Setting),
+    ownership: &Ownership,
     output: &Output,
 ) -> Result<()> {
     let volume =
         Volume { name: name.clone(), quota: setting.change().applied_to(Quota::default()) };
-    let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-    let top = NewInode { kind: Kind::Directory, mode: 0o755, uid, gid, ..NewInode::default() };
-    match client.create_volume(volume, top).await {
+    match client.create_volume(volume, ownership.new_directory()).await {
         Ok(entry) => {
             setting.set_schedule(client, entry.id).await?;
             show(client, entry.id, output).await

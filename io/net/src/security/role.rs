@@ -39,12 +39,15 @@ pub enum Role {
     ReadOnly,
     /// It answers as one keeper, and can call nobody. The authority lists none of these, so this is never stored.
     Keeper,
+    /// Like `ReadOnly`, and it may ask servers and gateways how they are. It is stored from level 18.
+    Monitor,
 }
 
-const NAMES: [(Role, &str); 6] = [
+const NAMES: [(Role, &str); 7] = [
     (Role::Server, "server"),
     (Role::Keeper, "keeper"),
     (Role::Admin, "admin"),
+    (Role::Monitor, "monitor"),
     (Role::ReadWrite, "read-write"),
     (Role::RootSquashed, "root-squashed"),
     (Role::ReadOnly, "read-only"),
@@ -89,7 +92,7 @@ impl Holder {
             Role::Server | Role::Admin => Rights::ALL,
             Role::ReadWrite => Rights { admin: false, ..Rights::ALL },
             Role::RootSquashed => Rights::confined_to(self.identities.clone()),
-            Role::ReadOnly | Role::Keeper => Rights::READ_ONLY,
+            Role::ReadOnly | Role::Monitor | Role::Keeper => Rights::READ_ONLY,
         };
         Rights { scope: self.scope.clone(), ..rights }
     }

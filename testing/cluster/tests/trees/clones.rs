@@ -2,11 +2,18 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::process::Command;
 
+use baton_testing::Cluster;
 use baton_testing::tree::describe;
-use baton_testing::{Cluster, refusal};
 
 use crate::{MIB, every_kind_of_file, noise, text};
+
+fn refusal(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
 
 fn bytes_fetched(cluster: &Cluster) -> u64 {
     cluster.status().gateways.iter().map(|it| it.blocks.read_bytes).sum()
@@ -96,6 +103,6 @@ fn no_file_is_cloned_that_lacks_a_write_which_this_machine_has_lost() {
     cluster.up();
 
     let said = refusal(cluster.command(&["clone", "/shot", "/copy"]));
-    assert!(["empty", "small", "large"].iter().all(|it| said.contains(it)), "{said}");
+    assert_eq!(said.matches("lacks a write that this machine has lost").count(), 3, "{said}");
     assert_eq!(fs::read_dir(at("copy")).unwrap().count(), 0);
 }

@@ -39,7 +39,7 @@ enum Verb {
     Add {
         #[command(flatten)]
         store: StoreArg,
-        #[arg(required = true, value_name = "NAME=HOST:PORT", value_parser = keeper_at)]
+        #[arg(required = true, value_name = "NAME=HOST[:PORT]", value_parser = keeper_at)]
         keepers: Vec<KeeperAt>,
     },
     /// Have the logs give a keeper up, and take it off the list. It need not be running
@@ -57,7 +57,7 @@ enum Verb {
         #[command(flatten)]
         store: StoreArg,
         old: String,
-        #[arg(value_name = "NAME=HOST:PORT", value_parser = keeper_at)]
+        #[arg(value_name = "NAME=HOST[:PORT]", value_parser = keeper_at)]
         new: KeeperAt,
     },
     /// After the store has gone back a little, give its logs the records that the keepers still have
@@ -87,7 +87,10 @@ enum Verb {
 
 fn keeper_at(text: &str) -> anyhow::Result<KeeperAt> {
     let (name, address) = text.split_once('=').context("write NAME=HOST:PORT")?;
-    Ok(KeeperAt { name: input::keeper(name)?, address: input::address(address)? })
+    Ok(KeeperAt {
+        name: input::keeper(name)?,
+        address: input::address(&input::or_port::<{ input::KEEPER_PORT }>(address))?,
+    })
 }
 
 pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {

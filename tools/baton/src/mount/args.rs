@@ -26,7 +26,7 @@ use crate::metrics::Watching;
 )]
 pub struct Args {
     /// One or more of the cluster's servers, and perhaps a volume to mount by itself
-    #[arg(value_name = "HOST:PORT[,...][:/VOLUME]")]
+    #[arg(value_name = "HOST[:PORT][,...][:/VOLUME]")]
     pub(super) addresses: String,
     pub(super) mountpoint: PathBuf,
     /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]

@@ -3,7 +3,7 @@
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use baton_client::{
     Access, Attr, Client, Error, Excerpt, File, Options, PastNode, Reader, SnapshotTree,
 };
@@ -140,7 +140,13 @@ impl Directory for Folder {
         if let Node::Live(id) = node
             && self.tree.client.is_suspect(id)
         {
-            self.tree.runtime.block_on(self.tree.client.open(id, Access::Read).check_readable())?;
+            let file = self.tree.client.open(id, Access::Read);
+            match self.tree.runtime.block_on(file.check_readable()) {
+                Err(Error::Lost) => {
+                    bail!("it lacks a write that this machine has lost; see `baton losses`")
+                }
+                checked => checked?,
+            }
         }
         Ok(Attrs::of(&attr))
     }
