@@ -1,5 +1,5 @@
 """A server dies with a change that it has logged and not answered, and its shard then cannot start."""
-import os, signal
+import os, signal, time
 from harness import background, case, error_of, get, put, run
 from helpers.keepers import KEEPERS, kill, ring
 from helpers.lab import PATIENCE, wait_for
@@ -20,9 +20,8 @@ def change_that_was_logged_as_its_server_died(c):
     claim = get(path := c.dir + "/store/shard/0+")
     put(path, bytes(len(claim))), background(c.baton, "up", c.dir)
     # Until its read lease ends, the mount may know by itself that the name is missing.
-    answers = []
-    wait_for(lambda: answers.append(within(PATIENCE, os.stat, c.a + "/late/missing")) or answers[-1] != "ENOENT", PATIENCE)
-    assert answers[-1] == "EIO", f"a lookup gives {answers[-1]}"
+    time.sleep(1)
+    assert (answer := within(PATIENCE, os.stat, c.a + "/late/missing")) == "EIO", f"a lookup gives {answer}"
     assert within(PATIENCE, os.mkdir, c.a + "/late/refused") == "EIO", "a change that nobody can have made waits"
     put(path + ".repaired", claim), os.rename(path + ".repaired", path)
     caller.join(PATIENCE)

@@ -31,7 +31,7 @@ fn commands() -> Vec<String> {
 #[test]
 fn every_command_has_an_example_and_every_report_has_json() {
     // They run until they are stopped, or do one thing and say that it is done.
-    let report_nothing = "up down format server gateway keeper keepers mount run web completions unpin drain balancer credential";
+    let report_nothing = "up down format server gateway keeper keepers mount run web completions manual unpin drain balancer credential";
     assert!(commands().len() >= 20);
     for name in commands() {
         let help = stdout(&mut command(&[&name, "--help"]));

@@ -69,7 +69,7 @@ fn a_store_of_level_17_is_read_whole_with_what_only_its_keepers_have_and_so_is_i
     assert_shows(&root, &expected);
     assert_eq!((cluster.status().level, highest_level(&cluster)), (Level::L17, Level::L17));
     cluster.baton(&["upgrade"]);
-    cluster.down();
+    ["server-0", "server-1"].iter().for_each(|server| cluster.kill(server));
     cluster.up();
     assert_eq!(cluster.status().level, Level::NEWEST);
     assert_shows(&root, &expected);

@@ -177,7 +177,7 @@ fn sqlite_recovers_after_a_loss(mount_of: fn(&Farm) -> &Path) {
     for (mode, journal) in [("delete", "db-journal"), ("wal", "db-wal")] {
         let farm = farm();
         let database = farm.here.join("db");
-        let rows = "with recursive n(i) as (select 1 union all select i + 1 from n where i < 40)";
+        let rows = "with recursive n(i) as (select 1 union all select i + 1 from n where i < 300)";
         let fill = format!("create table t(x); {rows} insert into t select zeroblob(3000) from n");
         sql(&database, &format!("pragma journal_mode={mode}; {fill}"));
         let mut old = Command::new("sqlite3");
@@ -194,8 +194,8 @@ fn sqlite_recovers_after_a_loss(mount_of: fn(&Farm) -> &Path) {
         let insert = "insert into t values (zeroblob(3000))";
         sql(&mount_of(&farm).join("db"), insert);
         let check = "pragma integrity_check; select count(*) from t where x = zeroblob(3000)";
-        assert_eq!(sql(&database, check), "ok\n41\n");
-        assert_eq!(sql(&farm.there.join("db"), check), "ok\n41\n");
+        assert_eq!(sql(&database, check), "ok\n301\n");
+        assert_eq!(sql(&farm.there.join("db"), check), "ok\n301\n");
     }
 }
 
