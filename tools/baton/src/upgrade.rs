@@ -24,8 +24,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (dialer, level) = (args.target.connect().await?, Level::ceiling().without_keepers());
+    let dialer = args.target.connect().await?;
     let was = dialer.status().await?.level;
+    let level =
+        if was.has_keepers() { Level::ceiling() } else { Level::ceiling().without_keepers() };
     // Once the level is in the store, a server that lags only uses it later.
     target::have_all_follow(&dialer, Request::Upgrade(level), |it| it.level >= level, SPREADING)
         .await?;
