@@ -73,7 +73,7 @@ fn a_store_of_level_17_is_read_whole_with_what_only_its_keepers_have_and_so_is_i
     cluster.up();
     assert_eq!(cluster.status().level, Level::NEWEST);
     assert_shows(&root, &expected);
-    let losses = cluster.command(&["losses"]).output().unwrap();
+    let losses = cluster.command(&["losses", root.to_str().unwrap()]).output().unwrap();
     assert!(String::from_utf8_lossy(&losses.stdout).contains("/lost"), "{losses:?}");
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
 
