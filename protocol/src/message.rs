@@ -218,6 +218,8 @@ pub enum ToShard {
     /// Ahead of a link's requests, from a mount, which [marks](Op::Mark) all that it buffers. Each right to
     /// buffer then begins with a blank mark. From wire 19 on.
     Origin(crate::Origin),
+    /// It holds for the link's requests until the next. From wire 20 on.
+    Author(crate::events::Author),
 }
 
 /// How far a shard's log has come, in one of the courses that it could take.

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_protocol::events::Author;
 use baton_protocol::flow::{IN_FLIGHT_MAX, REQUEST_WINDOW_BYTES};
 use baton_protocol::{Op, Seq};
 
@@ -70,6 +71,7 @@ pub(crate) struct Lane {
     is_newest_next: bool,
     /// How far the last `ToShard::Answered` on its link went.
     pub told_below: Seq,
+    pub told_author: Author,
 }
 
 impl Lane {
@@ -139,6 +141,7 @@ impl Lane {
     /// The shard has forgotten whatever went by the old link.
     pub fn relinked(&mut self) {
         self.told_below = Seq(0);
+        self.told_author = Author::default();
         let gone =
             self.requests.iter().filter(|(_, (_, stage))| !matches!(stage, Stage::Queued(_)));
         for (seq, size) in gone.map(|(seq, (size, _))| (*seq, *size)).collect::<Vec<_>>() {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_protocol::events::Author;
 use baton_protocol::message::{Cap, Request, ToShard};
 use baton_protocol::permission::Permit;
 use baton_protocol::{Id, Op, Region, Seq, ShardId, Tick, Watermark};
@@ -66,6 +67,7 @@ pub(crate) struct Pending {
     pub op: Op,
     pub handled: Vec<Cap>,
     pub purpose: Purpose,
+    pub author: Author,
     /// What the upper cache still has of `handled`.
     pub told: Vec<Stale>,
     pub first_sent: Option<Tick>,
@@ -134,6 +136,8 @@ impl Pending {
 
 pub(crate) struct Requests {
     pub map: SubtreeMap,
+    /// Whom the next requests are for.
+    pub author: Author,
     pending: BTreeMap<Seq, Pending>,
     /// When each of them is sent again.
     by_due: BTreeSet<(Tick, Seq)>,
@@ -159,6 +163,7 @@ impl Requests {
     pub fn new(read_lease: Duration) -> Requests {
         Requests {
             map: SubtreeMap::default(),
+            author: Author::default(),
             pending: BTreeMap::new(),
             by_due: BTreeSet::new(),
             lanes: BTreeMap::new(),
@@ -181,6 +186,7 @@ impl Requests {
             op,
             handled,
             purpose,
+            author: self.author,
             told,
             first_sent: None,
             trusted: true,
@@ -266,7 +272,7 @@ impl Requests {
     pub fn dispatch(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) {
         let Some(pending) = self.pending.get_mut(&seq) else { return };
         self.stranded.remove(&(pending.op.target(), seq));
-        let shard = self.map.owner(pending.op.target());
+        let shard = pending.op.shard().unwrap_or_else(|| self.map.owner(pending.op.target()));
         let left = pending.lane.replace(shard).filter(|left| *left != shard);
         let due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
         pending.resend_at(turn, &mut self.by_due, seq, due);
@@ -323,6 +329,9 @@ impl Requests {
             let permit = self.permits.range(handles).next().map(|(_, permit)| *permit);
             let has_locks = turn.write_lease.has_locks();
             let request = Request { seq, answered_below, age, handled, permit, has_locks, op };
+            if std::mem::replace(&mut lane.told_author, pending.author) != pending.author {
+                turn.send(link, ToShard::Author(pending.author));
+            }
             turn.send(link, ToShard::Request(request));
         }
     }

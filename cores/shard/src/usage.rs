@@ -93,6 +93,10 @@ impl Accounts {
         }))
     }
 
+    pub fn has_removed(&self, volume: Id) -> bool {
+        self.table.has_removed(volume)
+    }
+
     /// `Ok` once a census that began no earlier than `then` has ended.
     pub fn await_census_since(&self, then: Tick) -> Result<(), Wait> {
         self.last_census.filter(|it| it.began >= then).map(drop).ok_or(Wait::Census)

@@ -8,7 +8,7 @@ fn imports_run_one_way() {
     let lowest_first = [
         "ids", "timing", "budget", "format", "state", "peer", "quarantine", "interface",
         "notices", "io", "waiting", "shared_map", "log", "context", "testkit",
-        "storage", "namespace", "routing", "usage", "sessions", "caps", "writers", "commit",
+        "storage", "namespace", "routing", "usage", "events", "sessions", "caps", "writers", "commit",
         "txn", "migration", "maintenance", "snapshots", "requests", "resignation",
         "audit", "shard",
     ];

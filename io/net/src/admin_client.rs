@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_protocol::events::{Question, Summary};
 use baton_protocol::flow::IN_FLIGHT_MAX;
 use baton_protocol::message::{Fact, Listing, Reply, Request, ToClient, ToShard};
 use baton_protocol::volume::VolumeReport;
@@ -146,6 +147,18 @@ impl AdminClient {
         }
     }
 
+    /// What one shard has of a volume's events, as far as the store has it too. It takes wire 20.
+    pub async fn event_summary(
+        &mut self,
+        shard: ShardId,
+        volume: Id,
+    ) -> Result<Summary, AdminError> {
+        match self.ask(Op::Events { shard, volume, question: Question::StoredSummary }).await?.0 {
+            Outcome::EventSummary(summary) => Ok(*summary),
+            _ => Err(Error::Junk.into()),
+        }
+    }
+
     pub async fn inode(&mut self, id: Id) -> Result<Inode, AdminError> {
         let (_, facts) = self.ask(Op::GetAttr { id, whole: false }).await?;
         let inode = facts.into_iter().find_map(|fact| match fact {
@@ -195,10 +208,10 @@ impl AdminClient {
     }
 
     async fn pursue(&mut self, request: Request) -> Result<Reply, Error> {
-        let (target, mut redirects) = (request.op.target(), 0);
+        let (target, shard, mut redirects) = (request.op.target(), request.op.shard(), 0);
         let message = ToShard::Request(request);
         loop {
-            let owner = self.owner(target);
+            let owner = shard.unwrap_or_else(|| self.owner(target));
             if !self.links.contains_key(&owner) {
                 let (sender, receiver) =
                     match self.dialer.dial(owner, self.session, AdminClient::NAME).await {

@@ -41,7 +41,9 @@ pub fn is_end(key: &str) -> bool {
 /// So no swap can race with its deletion.
 pub fn is_never_swapped(key: &str) -> bool {
     is_block(key)
-        || ["log/", "run/", "leaf/", "snap/", "anchor/"].iter().any(|it| key.starts_with(it))
+        || ["log/", "run/", "leaf/", "snap/", "anchor/", "events/"]
+            .iter()
+            .any(|it| key.starts_with(it))
 }
 
 /// The log that the key is a record of: `log/3` for `log/3/17`.

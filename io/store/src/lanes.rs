@@ -99,7 +99,7 @@ impl Lanes {
             // Takeovers turn on these, and must not mistake a long write-back for an outage.
             _ if ["pulse/", "shard/", "tail/"].iter().any(|it| key.starts_with(it)) => &self.log,
             _ if matches!(op, StoreOp::Get { .. }) => &self.pages,
-            _ if ["dir/", "leaf/", "anchor/"].iter().any(|it| key.starts_with(it)) => {
+            _ if ["dir/", "leaf/", "anchor/", "events/"].iter().any(|it| key.starts_with(it)) => {
                 &self.write_backs
             }
             _ => &self.pages,

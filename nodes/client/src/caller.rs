@@ -12,6 +12,7 @@ use crate::{Client, Error, Result};
 
 tokio::task_local! {
     static CALLER: Option<Caller>;
+    static USER: u32;
 }
 
 /// Whoever waits for one call.
@@ -36,6 +37,10 @@ pub(crate) fn note(ticket: Ticket) {
     let _ = CALLER.try_with(|it| it.iter().for_each(|it| it.0.lock().asked.push(ticket)));
 }
 
+pub(crate) fn user() -> Option<u32> {
+    USER.try_with(|it| *it).ok()
+}
+
 impl Client {
     /// Runs `call` for somebody who may [go away](Client::withdraw_call). Without one it is seen through.
     pub fn called_by<F: Future>(
@@ -43,6 +48,11 @@ impl Client {
         call: F,
     ) -> impl Future<Output = F::Output> {
         CALLER.scope(caller, call)
+    }
+
+    /// Names the user behind `call`, in the place of [`Options::user`](crate::Options::user).
+    pub fn on_behalf_of<F: Future>(user: u32, call: F) -> impl Future<Output = F::Output> {
+        USER.scope(user, call)
     }
 
     /// The call begins no further change, and those that it is waiting for are withdrawn.

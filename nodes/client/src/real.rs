@@ -146,6 +146,7 @@ impl Host for RealHost {
             let send = Box::new(move |mut message| {
                 match &mut message {
                     ToShard::Request(request) => request.op.fit_to_wire(wire),
+                    ToShard::Author(_) if wire < 20 => return true,
                     ToShard::Origin(_) if wire < 19 => return true,
                     _ => {}
                 }

@@ -8,7 +8,7 @@ use baton_net::admin::{Order, Orders};
 use baton_net::keepers::Keeper;
 use baton_net::{Gateway, Server};
 use baton_protocol::codec::{Damaged, unseal};
-use baton_protocol::{Level, ShardId};
+use baton_protocol::{Level, Rates, ShardId};
 use baton_store::{Condition, Store, StoreError, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ const ATTEMPTS: u64 = 200;
 /// The roster travels in one message.
 const PINNED_MAX: usize = 10_000;
 const GATEWAYS_MAX: usize = 512;
+const LIMITS_MAX: usize = 1024;
+const CLIENT_NAME_MAX: usize = 512;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -37,6 +39,9 @@ pub struct Roster {
     /// In order of name. Only a level that has keepers stores them, after the other fields.
     #[serde(skip)]
     pub keepers: Vec<Keeper>,
+    /// From level 18 on, in the same way.
+    #[serde(skip)]
+    pub limits: Rates,
 }
 
 /// From level 17 on, a list of these follows the roster's fields. A later level appends variants.
@@ -44,6 +49,7 @@ pub struct Roster {
 pub(crate) enum Extra {
     Trial(Trial),
     Keeper(Keeper),
+    Limits(Rates),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +64,8 @@ impl Object for Roster {
     fn seal(&self, key: &str) -> Bytes {
         if self.level.has_keepers() {
             let keepers = self.keepers.iter().cloned().map(Extra::Keeper);
-            let extras = Vec::from_iter(keepers.chain(self.trial.map(Extra::Trial)));
+            let limits = (!self.limits.0.is_empty()).then(|| Extra::Limits(self.limits.clone()));
+            let extras = Vec::from_iter(keepers.chain(self.trial.map(Extra::Trial)).chain(limits));
             return self.level.seal(key, &(self, extras));
         }
         match self.trial {
@@ -75,6 +82,7 @@ impl Object for Roster {
                 match extra {
                     Extra::Trial(trial) => roster.trial = Some(trial),
                     Extra::Keeper(keeper) => roster.keepers.push(keeper),
+                    Extra::Limits(limits) => roster.limits = limits,
                 }
             }
             return Ok(Roster { level, ..roster });
@@ -223,6 +231,20 @@ impl Roster {
                 servers.retain(|it| it.shard != *server);
             }
             Order::Forget(server) => bail!("run `baton drain {}` first", name(*server)?),
+            Order::Limit { client, requests: None } => _ = self.limits.0.remove(client),
+            Order::Limit { client, requests: Some(requests) } => {
+                let level = trial.map_or(*level, |it| it.from);
+                ensure!(
+                    level >= Level::L18 && level.has_keepers(),
+                    "limits need level 18; run `baton upgrade` first"
+                );
+                ensure!(client.len() <= CLIENT_NAME_MAX, "that client's name is too long");
+                self.limits.0.insert(client.clone(), *requests);
+                ensure!(
+                    self.limits.0.len() <= LIMITS_MAX,
+                    "too many clients are limited; lift some limits"
+                );
+            }
             Order::BusyAbove(rate) => orders.busy_above = Some(*rate),
             Order::AddGateway(gateway) => self.enrol_gateway(gateway)?,
             Order::Balancer(on) => orders.balancer_off = !on,

@@ -1,7 +1,7 @@
 //! Addresses, times, sizes and counts as a person types them. What could be meant in two ways is refused.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use baton_protocol::Name;
@@ -128,6 +128,44 @@ pub fn time_or_forever(text: &str) -> anyhow::Result<Duration> {
 pub fn validity(text: &str) -> anyhow::Result<Duration> {
     ensure!(!has_unit(text, "m"), "write `min` for minutes, or `months`");
     time(text, VALIDITY_MAX)
+}
+
+/// For how long events are kept, in seconds.
+pub fn retention(text: &str) -> anyhow::Result<Limit> {
+    ensure!(!text.eq_ignore_ascii_case("unlimited"), "write a time, such as 10years");
+    limit(text, "1s", |text| {
+        let seconds = validity(text)?.as_secs();
+        ensure!(seconds > 0, "write a time such as 30d, or `none` for no events");
+        Ok(seconds)
+    })
+}
+
+/// Either so long ago, or a date with or without a time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Moment {
+    Ago(Duration),
+    At(SystemTime),
+}
+
+/// A date is in UTC, unless it ends with an offset.
+pub fn moment(text: &str) -> anyhow::Result<Moment> {
+    let text = text.trim();
+    if text.as_bytes().get(4) != Some(&b'-') {
+        return Ok(Moment::Ago(time(text.trim_end_matches("ago").trim_end(), VALIDITY_MAX)?));
+    }
+    let zoned = chrono::DateTime::parse_from_rfc3339(text).ok().map(SystemTime::from);
+    let in_full = ["", ":00", " 00:00:00"].map(|rest| format!("{text}{rest}"));
+    let plain = in_full.iter().find_map(|it| humantime::parse_rfc3339_weak(it).ok());
+    zoned
+        .or(plain)
+        .map(Moment::At)
+        .context("write a time such as 2h, 2027-01-09 or 2027-01-09T18:30:00Z")
+}
+
+pub fn limit_of_requests(text: &str) -> anyhow::Result<Limit> {
+    limit(text.trim_end_matches("/s"), "1", |text| {
+        count(text).and_then(|it| Ok(u32::try_from(it).context("that would be no limit")?.into()))
+    })
 }
 
 fn time(text: &str, most: Duration) -> anyhow::Result<Duration> {

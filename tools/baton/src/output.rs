@@ -63,6 +63,26 @@ pub fn table<const N: usize>(
     rows.iter().map(line).collect()
 }
 
+/// On one line, whatever its bytes are.
+pub fn escaped(path: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in path.utf8_chunks() {
+        for letter in chunk.valid().chars() {
+            match letter.is_control() || letter == '\\' {
+                true => text.extend(letter.escape_default()),
+                false => text.push(letter),
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
+}
+
+/// As for names, it is a string unless it is not UTF-8.
+pub fn json_path(path: &[u8]) -> serde_json::Value {
+    str::from_utf8(path).map_or_else(|_| path.into(), Into::into)
+}
+
 pub fn bytes(size: u64) -> String {
     ByteSize(size).to_string()
 }

@@ -16,7 +16,7 @@ use crate::monitor::{self, Point, Snapshot};
 use crate::output::{Output, bytes, millis};
 use crate::target::Target;
 
-/// Watch the servers, hot directories, moves and slow clients, live
+/// Watch the servers, hot directories, busy users, moves and slow clients, live
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton top --cluster 10.0.0.1:7420")]
 pub struct Args {
@@ -60,11 +60,12 @@ fn watch(terminal: &mut DefaultTerminal, snapshots: &watch::Receiver<Snapshot>) 
 fn draw(frame: &mut Frame, snapshot: &Snapshot) {
     use Constraint::{Fill, Length, Max};
     let rows = |count: usize| Max(count as u16 + 2);
-    let [title, charts, servers, hot, moves, slow] = Layout::vertical([
+    let [title, charts, servers, hot, users, moves, slow] = Layout::vertical([
         Length(1),
         Length(4),
         rows(snapshot.servers.len()),
         Fill(1),
+        rows(snapshot.busiest_users.len().min(4)),
         Fill(1),
         rows(snapshot.slow_clients.len().min(4)),
     ])
@@ -87,6 +88,13 @@ fn draw(frame: &mut Frame, snapshot: &Snapshot) {
     });
     let columns = [("REQ/S", 8), ("OWNER", 20), ("DIRECTORY", 0)];
     frame.render_widget(table("Hot directories", &columns, rows), hot);
+
+    let rows = snapshot.busiest_users.iter().cloned().map(|user| {
+        let rate = format!("{:.0}", user.requests_per_s);
+        Row::new([rate, user.name, user.clients.to_string(), user.busiest_client])
+    });
+    let columns = [("REQ/S", 8), ("USER", 20), ("CLIENTS", 7), ("MOSTLY FROM", 0)];
+    frame.render_widget(table("Busy users", &columns, rows), users);
 
     let rows = snapshot.moves.iter().cloned().map(|moved| {
         let ago = format!("{} s", (snapshot.at_ms - moved.at_ms).max(0) / 1000);

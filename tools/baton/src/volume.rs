@@ -1,5 +1,7 @@
 //! `baton volume`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_client::{Client, Error, Options, RealHost, Volumes};
 use baton_net::{AdminClient, Dialer};
@@ -12,11 +14,11 @@ use crate::input::{self, Limit};
 use crate::object::{Object, Purpose};
 use crate::output::{Output, age, bytes, table};
 use crate::ownership::Ownership;
-use crate::schedule;
 use crate::target::Target;
+use crate::{events, schedule};
 
 /// The list must come even when a volume's server is down.
-const OWNER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
+const OWNER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Give a show a directory with its own usage, quota and credentials
 #[derive(clap::Args)]
@@ -43,7 +45,7 @@ enum Verb {
         #[command(flatten)]
         ownership: Ownership,
     },
-    /// Change a volume's quota, or its schedule of snapshots. A quota below its usage removes nothing
+    /// Change a volume's quota, its schedule of snapshots or its events. A quota below its usage removes nothing
     #[command(after_help = "Example:\n  baton volume set /moana --quota 1.5PiB --files none")]
     Set(Setting),
     /// Show what each volume holds, and may hold
@@ -73,6 +75,11 @@ struct Setting {
     /// It replaces the whole schedule. A period can also be minutely, weekly, or a time such as 15min.
     #[arg(long, value_name = "PERIOD=COUNT,...", value_parser = schedule::parse)]
     keep: Option<Schedule>,
+    /// Record who changes names and finishes files, for `baton events`, and keep that so long, such as 30d
+    ///
+    /// With none, it ends and deletes them.
+    #[arg(long, value_name = "TIME", value_parser = input::retention)]
+    events: Option<Limit>,
     #[command(flatten)]
     named: Named,
 }
@@ -83,32 +90,49 @@ impl Setting {
         client.set_schedule(volume, keep).await.context("cannot set the volume's schedule")
     }
 
+    async fn set_events(&self, client: &Client, volume: Id, name: &Name) -> Result<()> {
+        let Some(Limit(seconds)) = self.events else { return Ok(()) };
+        let recorded = client
+            .events(volume, Some(events::PATIENCE))
+            .record(seconds.map(Duration::from_secs))
+            .await;
+        recorded
+            .map_err(|it| events::explain(it, name))
+            .context("repeat `baton volume set --events`")
+    }
+
     fn change(&self) -> QuotaChange {
         QuotaChange { bytes: self.quota.map(|it| it.0), files: self.files.map(|it| it.0) }
     }
 }
 
 pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
-    if let Verb::Set(Setting { quota: None, files: None, keep: None, .. }) = verb {
-        bail!("there is nothing to set; give --quota, --files or --keep");
+    if let Verb::Set(Setting { quota: None, files: None, keep: None, events: None, .. }) = verb {
+        bail!("there is nothing to set; give --quota, --files, --keep or --events");
     }
     let (named, keep) = match &verb {
         Verb::Create { setting: it, .. } | Verb::Set(it) => (&it.named, &it.keep),
         Verb::Remove(named) => (named, &None),
         Verb::List => {
-            let client = client_of(&target.connect().await?, false)?;
-            let outcome = show(&client, Id::ROOT, &output).await;
+            let dialer = target.connect().await?;
+            let client = client_of(&dialer, false)?;
+            let outcome = show(&dialer, &client, Id::ROOT, &output).await;
             return outcome.and(client.shutdown().await.map_err(Into::into));
         }
     };
     let (dialer, volume) = Chosen::find(&target, &named.volume, Purpose::ChangeVolume).await?;
     let client = client_of(&dialer, true)?;
     ensure!(keep.is_none() || dialer.status().await?.level >= Level::L15, schedule::NEEDS_LEVEL);
+    if let Verb::Create { setting: Setting { events: Some(_), .. }, .. }
+    | Verb::Set(Setting { events: Some(_), .. }) = verb
+    {
+        events::check_level(&dialer).await?;
+    }
     let outcome = match &verb {
         Verb::Create { setting, ownership } => {
             create(&dialer, &client, (&volume.name, setting), ownership, &output).await
         }
-        Verb::Set(setting) => set(&client, (&volume, setting), &output).await,
+        Verb::Set(setting) => set(&dialer, &client, (&volume, setting), &output).await,
         _ => remove(&client, &volume, &output).await,
     };
     outcome.and(client.shutdown().await.map_err(Into::into))
@@ -151,7 +175,8 @@ async fn create(
     match client.create_volume(volume, ownership.new_directory()).await {
         Ok(entry) => {
             setting.set_schedule(client, entry.id).await?;
-            show(client, entry.id, output).await
+            setting.set_events(client, entry.id, name).await?;
+            show(dialer, client, entry.id, output).await
         }
         Err(Error::Refused(Refusal::Exists)) => match client.lookup(Id::ROOT, name).await?.value {
             Some(it) if it.id.is_volume() => {
@@ -172,16 +197,18 @@ async fn create(
 }
 
 async fn set(
+    dialer: &Dialer,
     client: &Client,
     (volume, setting): (&Chosen, &Setting),
     output: &Output,
 ) -> Result<()> {
     let id = volume.id()?;
     setting.set_schedule(client, id).await?;
+    setting.set_events(client, id, &volume.name).await?;
     client.set_quota(id, setting.change()).await?;
     // The root's owner has the new quota, and tells every shard as it asks them for their usage.
     client.volumes(Id::ROOT).await?;
-    show(client, id, output).await
+    show(dialer, client, id, output).await
 }
 
 async fn remove(client: &Client, volume: &Chosen, output: &Output) -> Result<()> {
@@ -202,7 +229,7 @@ pub fn unknown(name: &Name) -> String {
     format!("there is no volume /{name}; `baton volume list` shows them")
 }
 
-async fn show(client: &Client, id: Id, output: &Output) -> Result<()> {
+async fn show(dialer: &Dialer, client: &Client, id: Id, output: &Output) -> Result<()> {
     let Volumes { mut volumes, mut is_exact } = client.volumes(id).await?;
     let ask = async |it: &mut VolumeReport| {
         let answer = tokio::time::timeout(OWNER_PATIENCE, client.snapshots(it.id)).await;
@@ -210,14 +237,36 @@ async fn show(client: &Client, id: Id, output: &Output) -> Result<()> {
     };
     futures::future::join_all(volumes.iter_mut().map(ask)).await;
     is_exact &= volumes.iter().all(|it| it.snapshots.is_some());
-    output.print(&json!({ "volumes": volumes, "exact": is_exact }), || match is_exact {
-        false => describe(&volumes) + "Some server has not answered, so this may be out of date.",
+    let (mut listed, mut text) = (json!(volumes), describe(&volumes));
+    if events::check_level(dialer).await.is_ok() {
+        let ask =
+            async |it: &VolumeReport| client.events(it.id, Some(OWNER_PATIENCE)).recording().await;
+        let recordings = futures::future::join_all(volumes.iter().map(ask)).await;
+        is_exact &= recordings.iter().all(Result::is_ok);
+        for (at, recording) in recordings.into_iter().enumerate() {
+            let keep = recording.ok().flatten().and_then(|it| it.keep);
+            listed[at]["events_kept_s"] = keep.map(|it| it.as_secs()).into();
+            text.extend(keep.map(|it| {
+                format!("/{} keeps its events for {}.\n", volumes[at].name, in_days(it))
+            }));
+        }
+    }
+    output.print(&json!({ "volumes": listed, "exact": is_exact }), || match is_exact {
+        false => text + "Some server has not answered, so this may be out of date.",
         true if volumes.is_empty() => {
             "There are no volumes. `baton volume create` makes one.".into()
         }
-        true => describe(&volumes),
+        true => text,
     });
     Ok(())
+}
+
+/// As it was typed, since a month is no whole number of days.
+fn in_days(time: Duration) -> String {
+    match time.as_secs() % 86_400 {
+        0 => format!("{}d", time.as_secs() / 86_400),
+        _ => humantime::format_duration(time).to_string(),
+    }
 }
 
 pub fn describe(volumes: &[VolumeReport]) -> String {

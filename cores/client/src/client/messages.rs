@@ -126,6 +126,7 @@ impl Core {
         let session = &mut self.session;
         let pending = session.requests.answered(&mut session.turn, &mut session.links, reply.seq);
         let Some(pending) = pending else { return };
+        session.requests.author.user = pending.author.user;
         session.quotas.learn(&reply.facts);
         session.losses.learn(&session.config, &reply.facts);
         let facts = reply.facts.into_iter().filter_map(Learned::decode).collect::<Vec<_>>();

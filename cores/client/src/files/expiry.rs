@@ -131,6 +131,9 @@ impl File {
         if self.marking.has_pages() {
             self.lose_marked(session, &[]);
         }
+        if !self.writers.is_empty() {
+            self.cut_short();
+        }
         self.writers.clear();
         self.loan.lapse = None;
         (self.locks, self.last_lock) = (Locks::default(), None);

@@ -216,6 +216,7 @@ impl Files {
     /// A lock must outlast every change that was asked for on the strength of it. So the files that have
     /// locks stay open until a call that finds none under way.
     pub fn close_all(&mut self, session: &mut Session) {
+        self.files.values_mut().filter(|file| !file.writers.is_empty()).for_each(File::cut_short);
         let is_changing = session.requests.has_guarded_changes()
             || self.files.values().any(|file| !file.jobs.is_empty() || file.has_unflushed());
         let is_locked = |id| self.files.get(&id).is_some_and(|file| !file.locks.is_empty());
@@ -239,7 +240,11 @@ impl Files {
     }
 
     pub fn set_attr(&mut self, session: &mut Session, ticket: Ticket, id: Id, change: AttrChange) {
-        self.entry(session, id).marking.note_wait(session);
+        let file = self.entry(session, id);
+        file.marking.note_wait(session);
+        if change.size.is_some() {
+            file.author.user = session.requests.author.user;
+        }
         self.submit(session, id, Job::SetAttr(ticket, change));
     }
 

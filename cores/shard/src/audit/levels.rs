@@ -38,6 +38,7 @@ fn of_edit(edit: &Edit) -> Level {
         Edit::Snapshot(SnapshotEdit::CatalogWithHistory { .. }) => Level::L16,
         Edit::Snapshot(_) | Edit::PackedPuts(_) => Level::L15,
         Edit::Mark { .. } | Edit::MarkedLoss { .. } => Level::L16,
+        Edit::Event(..) => Level::L18,
         _ => Level::FIRST,
     }
 }
@@ -46,6 +47,7 @@ fn of_subtree(subtree: &SubtreeState) -> Level {
     let of_table = |table| match table {
         Table::Losses(_) | Table::Names(_) => Level::L13,
         Table::Volumes(_) | Table::Usage(_) | Table::Shown(_) => Level::L14,
+        Table::Events(_) => Level::L18,
         Table::Snapshots(_) => Level::L15,
         Table::Histories(_) => Level::L16,
         Table::MarksOfHolds(_) | Table::MarksOfLosses(_) => Level::L16,

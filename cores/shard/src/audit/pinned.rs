@@ -41,6 +41,9 @@ fn what_a_shard_stores_is_frozen() {
         .root::<Note>("end or anchor of a log")
         .root::<EndNote>("end that carries records")
         .root::<Deposit>("deposit")
+        .root::<crate::events::Segment>("segment of events")
+        .root::<baton_protocol::events::Event>("event in a segment")
+        .root::<baton_protocol::events::Cursor>("cursor among events")
         .root_with_bytes::<Head>("head", EMPTY_PAGE)
         .root::<SectionHeader>("section of a packed page")
         .root_with_bytes::<StoredPage>("leaf", EMPTY_PAGE);

@@ -161,6 +161,8 @@ mod tests {
         };
         let (rights, since, heard) = (Rights::ALL, cx.now(), cx.served());
         let sync = Admitted {
+            author: Default::default(),
+            is_let_in: true.into(),
             client,
             link,
             session,

@@ -277,6 +277,11 @@ impl Caps {
         self.revocations.remove(&cap).inspect(|ended| _ = self.by_number.remove(&ended.number))
     }
 
+    /// Whether any revocation is waiting for the client.
+    pub fn awaits(&self, client: ClientId) -> bool {
+        self.revocations.values().any(|it| it.waiting.contains_key(&client))
+    }
+
     /// The client has dropped everything, so no revocation need wait for it.
     pub fn stop_waiting_for(&mut self, client: ClientId) {
         self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&client));

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::format::Key;
 use crate::ids::ClientId;
 use crate::namespace::Change;
-use crate::sessions::{RecordShares, Sessions};
+use crate::sessions::{RecordShares, RequestLimits, Sessions};
 use crate::state::{Edit, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
@@ -26,6 +26,7 @@ use crate::writers::{Callbacks, Evictions, Liveness, LockQueues, Warnings};
 pub struct Clients {
     pub sessions: Sessions,
     pub records: RecordShares,
+    pub limits: RequestLimits,
     pub caps: Caps,
     pub listings: Listings,
     pub liveness: Liveness,
@@ -43,6 +44,7 @@ impl Clients {
             sessions: Sessions::default(),
             warnings: Warnings::default(),
             records: RecordShares::default(),
+            limits: RequestLimits::default(),
             caps: Caps::new(timing),
             listings: Listings::default(),
             liveness: Liveness::default(),
@@ -184,6 +186,10 @@ impl Clients {
         }
     }
 
+    pub fn wake_the_limited(&mut self, cx: &mut Context) {
+        self.limits.wake(cx, &self.sessions, |client| self.caps.awaits(client));
+    }
+
     pub fn announce_for_writers(&mut self, cx: &mut Context) {
         self.callbacks.announce_for_writers(cx, &mut self.sessions);
     }
@@ -212,6 +218,7 @@ impl Clients {
             warnings: _,
             sessions,
             records: _,
+            limits: _,
             caps,
             listings,
             liveness,

@@ -1,11 +1,13 @@
 //! Ends what nobody has claimed in time, and frees what it leaves: holds that were not renewed, files
 //! without a name, and the extents that a truncation has cut off.
 
+use baton_protocol::events::Action;
 use baton_protocol::message::Cap;
 use baton_protocol::{BlockId, Id, Release, SessionId};
 
 use crate::commit::Clients;
 use crate::context::Context;
+use crate::events;
 use crate::interface::Event;
 use crate::migration::Exporter;
 use crate::namespace::Draft;
@@ -54,6 +56,10 @@ pub fn expire_hold(
             draft.change.edits.push(Edit::Orphan { id, is_orphan: true });
         }
         clients.commit(cx, draft.seal(cx)?, session, |_| None)?;
+        if may_have_written && !id.is_directory() && !cx.state.own.orphans.contains_key(&id) {
+            let actor = clients.sessions.actor(cx, (credential, session), None);
+            events::add(cx, id, actor, Action::Abandon { file: id });
+        }
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, session), |rest| rest.heard = heard);
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.

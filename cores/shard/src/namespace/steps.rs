@@ -182,6 +182,7 @@ impl Draft<'_> {
             Step::Ruled(rules) if self.heeds_intents && inode.rules() != *rules => {
                 return Err(Error::Raced.into());
             }
+            Step::Event(..) => return Ok(()),
             Step::Needs(..) | Step::Ruled(_) | Step::Trial => return Ok(()),
             Step::Relink { entry, .. } if (entry.ino, entry.kind) != (inode.ino, inode.kind) => {
                 return Err(Error::Raced.into());

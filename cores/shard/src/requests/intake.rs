@@ -38,6 +38,7 @@ impl Intake {
         let Some(client) = clients.sessions.get_mut(id) else { return };
         let (session, rights, target) = (client.session(), client.rights(), request.op.target());
         let heard = cx.served();
+        let author = client.users.author;
         client.note_lag(cx, &request);
         // Even a repeat of a request that is waiting shows that the holder is alive.
         if let Some(token) = request.op.token() {
@@ -65,6 +66,8 @@ impl Intake {
             session,
             rights,
             request,
+            author,
+            is_let_in: false.into(),
             arrived,
             since,
             heard,

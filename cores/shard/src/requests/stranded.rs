@@ -42,6 +42,7 @@ impl Handler<'_> {
             write_back,
             routing,
             accounts,
+            archive,
             clients,
             transactions,
             exporter,
@@ -55,6 +56,7 @@ impl Handler<'_> {
                 write_back,
                 routing,
                 accounts,
+                archive,
                 clients,
                 transactions,
                 exporter,
@@ -164,6 +166,10 @@ impl Handler<'_> {
             }
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
+            Wait::Segment => {
+                cx.io.refusal_of(|it| matches!(it, Purpose::Events(_))).or(cx.log_refusal())
+            }
+            Wait::Limit(_) => None,
             Wait::Log if cx.is_too_dirty() => cx.log_refusal().or_else(|| {
                 use Purpose::{CreateHead, WriteHead, WriteLeaf};
                 cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))

@@ -9,6 +9,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Op, Outcome, Region, Seq, SessionId, ShardId, Tick, Token};
 
 use super::replies::Safety;
+use super::users::Users;
 use super::window::{Admission, FlowWindow};
 use crate::context::Context;
 use crate::interface::{ClientStatus, LinkId};
@@ -35,6 +36,7 @@ pub struct ClientSession {
     pub(super) link: Link,
     /// Set if it is a mount.
     pub origin: Option<baton_protocol::Origin>,
+    pub users: Users,
     pub(super) heard: ServiceTime,
     /// The same by the clock, which runs on while the store refuses the log.
     pub(super) heard_at: Tick,
@@ -75,6 +77,7 @@ impl ClientSession {
             rights: Rights::READ_ONLY,
             link: Link::Awaited(Vec::new()),
             origin: None,
+            users: Users::default(),
             heard: ServiceTime::default(),
             heard_at: Tick(0),
             lease_until: Tick(0),
@@ -249,6 +252,7 @@ impl ClientSession {
         match self.window.admit(request.seq, request.op.bulk_bytes()) {
             Admission::Taken => {
                 self.requests += 1;
+                self.users.count_request();
                 return true;
             }
             Admission::Repeat => {}

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::loss::Loss;
 use super::snapshots::History;
-use super::{Snapshots, SubtreeState, Sums, VolumeTable};
+use super::{Events, Snapshots, SubtreeState, Sums, VolumeTable};
 
 const FIELDS: &[&str] = &[
     "dirty",
@@ -46,6 +46,7 @@ pub enum Table {
     MarksOfHolds(BTreeMap<(Id, SessionId), Arc<Mark>>),
     /// It follows `Losses`.
     MarksOfLosses(BTreeMap<(Id, SessionId), Arc<Mark>>),
+    Events(Events),
 }
 
 impl SubtreeState {
@@ -61,6 +62,8 @@ impl SubtreeState {
         tail.extend(has_snapshots.then(|| Table::Snapshots(snapshots.clone())));
         tail.extend(Some(snapshots.histories()).filter(|it| !it.is_empty()).map(Table::Histories));
         tail.extend(self.tables_of_marks());
+        let has_events = !self.events.recordings.is_empty();
+        tail.extend(has_events.then(|| Table::Events(self.events.clone())));
         tail
     }
 
@@ -90,6 +93,7 @@ impl Serialize for SubtreeState {
             volumes: _,
             usage: _,
             snapshots: _,
+            events: _,
         } = self;
         let tail = self.tail();
         let mut head_counts = Cow::Borrowed(head_counts);
@@ -161,6 +165,7 @@ impl<'de> Deserialize<'de> for SubtreeState {
                             }
                             Table::Names(names) => state.names = names,
                             Table::Volumes(volumes) => state.volumes = volumes,
+                            Table::Events(events) => state.events = events,
                             Table::Usage(usage) => state.usage = usage,
                             Table::Snapshots(snapshots) => state.snapshots = snapshots,
                             Table::Histories(all) => state.snapshots.set_histories(all),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use baton_protocol::events::{Action, Actor};
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Need};
 use baton_protocol::{Entry, Error, Id, Name, Rules};
@@ -61,6 +62,8 @@ pub enum Step {
     Trial,
     /// This directory still has these rules.
     Ruled(Rules),
+    /// From level 18 on. It does nothing. The coordinator adds this event as it decides to commit.
+    Event(Box<Actor>, Box<Action>),
 }
 
 /// Whether these steps of one part change nothing, so that it leaves no record.
@@ -74,6 +77,7 @@ impl Step {
         match self {
             Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
             Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
+            Step::Event(..) => None,
             Step::Verify(_) | Step::Needs(..) | Step::Trial | Step::Ruled(_) => None,
         }
     }

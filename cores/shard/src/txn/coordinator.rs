@@ -7,6 +7,7 @@ use baton_protocol::{Error, Id, Ino, Outcome, Region, Tick, Watermark};
 
 use super::mailbox::Mailbox;
 use crate::context::{Context, Frozen};
+use crate::events;
 use crate::interface::Event;
 use crate::io::StoreRefusal;
 use crate::namespace::Plan;
@@ -116,8 +117,9 @@ impl Coordinator {
         key @ (id, call): (Id, Call),
         verdict: Result<(), Error>,
     ) {
-        let decided =
-            Transaction { verdict: Some(verdict), ..cx.state.own.transactions[&key].clone() };
+        let mut decided = cx.state.own.transactions[&key].clone();
+        decided.verdict =
+            Some(verdict.and_then(|()| events::add_for_verdict(cx, id, &decided.parts)));
         self.rounds.remove(&key);
         cx.log(Edit::Transaction { id, call, transaction: Some(decided) });
         self.send_commands(cx, mailbox, key);

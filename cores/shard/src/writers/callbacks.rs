@@ -637,6 +637,8 @@ mod tests {
                 link,
                 session: SessionId(2),
                 rights: Rights::READ_ONLY,
+                author: Default::default(),
+                is_let_in: true.into(),
                 request: Request {
                     seq,
                     answered_below,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use baton_net::{AdminClient, AdminError};
 use baton_protocol::codec::Damaged;
+use baton_protocol::events::SegmentId;
 use baton_protocol::{BlockId, Error, Id, Op, Outcome};
 use baton_shard::{Leftovers, Suspects};
 use baton_store::{Store, StoreOp, StoreReply};
@@ -29,7 +30,7 @@ pub struct Swept {
     pub bytes_freed: u64,
     /// Their files' metadata is damaged, so they were kept.
     pub blocks_in_doubt: u64,
-    /// Leaves and checkpoints.
+    /// Leaves, checkpoints and segments of events.
     pub leftovers_deleted: u64,
 }
 
@@ -75,6 +76,23 @@ pub async fn sweep_leftovers(
         objects::execute(store, StoreOp::Delete { key: key.clone() }).await?;
     }
     Ok(leftovers.len() as u64)
+}
+
+/// They are all of one shard and one volume.
+pub async fn sweep_events(
+    admin_client: &mut AdminClient,
+    store: &dyn Store,
+    segments: &[SegmentId],
+) -> anyhow::Result<u64> {
+    let SegmentId { shard, volume, .. } = segments[0];
+    let summary = admin_client.event_summary(shard, volume).await;
+    let summary = summary.with_context(|| format!("cannot ask shard {shard} about its events"))?;
+    let mut deleted = 0;
+    for segment in segments.iter().filter(|it| it.is_spent(&summary)) {
+        objects::execute(store, StoreOp::Delete { key: segment.key() }).await?;
+        deleted += 1;
+    }
+    Ok(deleted)
 }
 
 pub async fn sweep_file(

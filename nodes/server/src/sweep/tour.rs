@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_net::{AdminClient, AdminError, Dialer};
+use baton_protocol::events::SegmentId;
 use baton_protocol::{BlockId, Id};
 use baton_shard::Suspects;
 use baton_store::{Share, Stop, Store, StoreError, Tour};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 
-use super::judge::{Swept, sweep_file, sweep_leftovers};
+use super::judge::{Swept, sweep_events, sweep_file, sweep_leftovers};
 use crate::Superblock;
 
 /// Sorted together, so that the files of one directory are asked about while its page is loaded.
@@ -119,6 +120,12 @@ impl<'a> Sweep<'a> {
         let mut files = BTreeMap::<Id, Vec<BlockId>>::new();
         for (file, block) in keys.iter().filter_map(|key| BlockId::from_key(key)) {
             files.entry(file).or_default().push(block);
+        }
+        let mut segments = Vec::from_iter(keys.iter().filter_map(|key| SegmentId::from_key(key)));
+        segments.sort();
+        for of_one in segments.chunk_by(|a, b| (a.shard, a.volume) == (b.shard, b.volume)) {
+            self.total.leftovers_deleted +=
+                sweep_events(&mut self.admin_clients[0], self.store, of_one).await?;
         }
         let (store, work) = (self.store, (files.into_iter(), Suspects::among(keys).into_iter()));
         let work = &parking_lot::Mutex::new(work);

@@ -4,6 +4,7 @@ mod busiest;
 mod keepers;
 mod lost_files;
 mod traffic;
+mod users;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use self::busiest::{Busiest, Busy};
 use self::keepers::Keeper;
 use self::lost_files::LostFiles;
 use self::traffic::{Bandwidth, Gateway, Traffic};
+use self::users::{BusiestUsers, BusyUser};
 use crate::clients::{self, Client};
 use crate::paths::Paths;
 use crate::schedule;
@@ -52,6 +54,7 @@ pub struct Snapshot {
     /// The latest first.
     pub moves: Vec<Move>,
     pub busiest_clients: Vec<Busy>,
+    pub busiest_users: Vec<BusyUser>,
     pub slow_clients: Vec<Client>,
     /// The oldest first.
     pub history: VecDeque<Point>,
@@ -125,6 +128,7 @@ pub fn start(dialer: Dialer) -> watch::Receiver<Snapshot> {
             dialer,
             traffic: Traffic::default(),
             busiest: Busiest::default(),
+            users: BusiestUsers::default(),
             before: BTreeMap::new(),
         };
         let mut snapshot = Snapshot::default();
@@ -151,6 +155,7 @@ struct Monitor {
     lost_files: LostFiles,
     traffic: Traffic,
     busiest: Busiest,
+    users: BusiestUsers,
     /// What each server said when it last answered.
     before: BTreeMap<String, ServerStatus>,
 }
@@ -196,7 +201,10 @@ impl Monitor {
         snapshot.balancer = !status.orders.balancer_off;
         snapshot.moves_completed = status.moves_completed;
         if with_clients {
-            let all = clients::list(&self.dialer).await?;
+            let (all, users) = tokio::join!(clients::list(&self.dialer), self.dialer.users());
+            snapshot.busiest_users = self.users.rank(Instant::now(), &users?);
+            snapshot.busiest_users.truncate(ROWS);
+            let all = all?;
             snapshot.clients = all.len();
             snapshot.busiest_clients = self.busiest.rank(Instant::now(), &all);
             snapshot.busiest_clients.truncate(ROWS);

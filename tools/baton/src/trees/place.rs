@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use baton_client::{Client, Error, Host, Options, RealHost};
-use baton_net::{AdminClient, Dialer};
+use baton_net::Dialer;
 use baton_protocol::{Entry, Error as Refusal, Id, Name};
 
 use super::confinement::Confinement;
@@ -48,7 +48,8 @@ impl Place {
         };
         let watch = Arc::<Watch>::default();
         let options = Options {
-            name: AdminClient::NAME.into(),
+            name: format!("{}:baton", rustix::system::uname().nodename().to_string_lossy()),
+            user: Some(rustix::process::getuid().as_raw()),
             upper_cache: confinement.then(|| watch.clone() as _),
             cached_facts: 200_000,
             ..Options::default()

@@ -210,7 +210,7 @@ function drawTables({ servers, hot, moves }, colourOf) {
   ]);
 }
 
-function drawClients({ busiest_clients: busiest, slow_clients }) {
+function drawClients({ busiest_clients: busiest, busiest_users: users, slow_clients }) {
   const who = [
     ["Client", "name", (client) => html("span", { title: client.name }, client.name)],
     ["Session", "faint", (client) => html("code", {}, client.session)],
@@ -220,6 +220,13 @@ function drawClients({ busiest_clients: busiest, slow_clients }) {
     ["Linked to", "", (client) => plural(client.servers.length, "server")],
     ["Requests/s", "number", ({ requests_per_s: rate }) =>
       bar(rate < 10 ? round(rate) : count(rate), rate / busiest[0].requests_per_s, "var(--accent)")],
+  ]);
+  table("users", users, "No user is asking anything of the servers.", [
+    ["User", "name", (user) => user.name],
+    ["Mostly from", "faint", (user) => user.busiest_client],
+    ["Through", "", (user) => plural(user.clients, "client")],
+    ["Requests/s", "number", ({ requests_per_s: rate }) =>
+      bar(rate < 10 ? round(rate) : count(rate), rate / users[0].requests_per_s, "var(--accent)")],
   ]);
   table("slow", slow_clients, "No client has kept a writer waiting.", [
     ...who,

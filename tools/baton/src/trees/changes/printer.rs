@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
 
+use crate::output::{escaped, json_path};
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Style {
     Lines,
@@ -34,21 +36,6 @@ struct State {
     out: BufWriter<Stdout>,
     /// By verb.
     counts: [u64; 3],
-}
-
-/// On one line, whatever its bytes are.
-fn escaped(path: &[u8]) -> String {
-    let mut text = String::new();
-    for chunk in path.utf8_chunks() {
-        for letter in chunk.valid().chars() {
-            match letter.is_control() || letter == '\\' {
-                true => text.extend(letter.escape_default()),
-                false => text.push(letter),
-            }
-        }
-        text.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    text
 }
 
 impl Printer {
@@ -78,8 +65,7 @@ impl Printer {
                 writeln!(out, "{} {}{slash}", ["+", "M", "-"][verb as usize], escaped(path))?
             }
             Style::Json => {
-                // As for names, it is a string unless it is not UTF-8.
-                let path = str::from_utf8(path).map_or_else(|_| json!(path), |it| json!(it));
+                let path = json_path(path);
                 let change =
                     json!({ "change": verb, "path": path, "directory": kind == Kind::Directory });
                 write!(out, "{}{change}", if is_first { &self.opening } else { "," })?

@@ -1,0 +1,223 @@
+//! `baton events`.
+
+mod cursor_file;
+mod printer;
+
+use std::collections::BTreeSet;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use baton_client::events::{EventError, Reader, Report, Start, Verb};
+use baton_net::{AdminClient, Dialer, clock};
+use baton_protocol::events::Cursor;
+use baton_protocol::{Level, Name, Timestamp};
+
+use self::cursor_file::CursorFile;
+use self::printer::{Printer, Style};
+use crate::input::{self, Moment};
+use crate::object::{Object, Purpose};
+use crate::output::{self, Output};
+use crate::target::Target;
+use crate::volume::client_of;
+
+/// Long enough for a takeover or two.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Show who has made, renamed, removed or finished files, or follow that as it happens
+///
+/// It takes a volume with `--events`. Paths are those of each event's time, so PATH need not exist any more.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  baton events /moana/shot010 --since 2h --only remove\n  \
+    baton events /moana/incoming --follow --only finish --json --resume incoming.cursor")]
+pub struct Args {
+    /// A volume, or a directory or file in one
+    path: String,
+    /// Begin so long ago, as in 2h, or at a time in UTC [default: the oldest that is kept, or now with --follow]
+    #[arg(long, value_name = "TIME", value_parser = input::moment)]
+    since: Option<Moment>,
+    /// Begin after the event that had this cursor in --json
+    #[arg(long, value_name = "CURSOR", conflicts_with = "since", value_parser = cursor)]
+    after: Option<Cursor>,
+    /// Keep the cursor of what has been printed in this file, and go on from there if it exists
+    #[arg(long, value_name = "FILE", conflicts_with = "after")]
+    resume: Option<PathBuf>,
+    /// Show only these
+    #[arg(long, value_name = "EVENT,...", value_delimiter = ',', ignore_case = true)]
+    only: Vec<Only>,
+    /// Go on as changes are made, through any outage. With --json, print one object on each line
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Only {
+    /// A new file, directory or symbolic link
+    Create,
+    /// A further name of a file
+    Link,
+    /// Also exchanges
+    Rename,
+    /// Also the renames that have replaced something
+    #[value(alias = "delete")]
+    Remove,
+    /// A file has been closed after writing
+    Write,
+    /// A file's writer has been cut off before it could close it
+    Abandon,
+    Truncate,
+    /// A write, or a rename or link to a name at or below PATH
+    Finish,
+}
+
+impl Only {
+    fn verbs(self) -> &'static [Verb] {
+        match self {
+            Only::Create => &[Verb::Create],
+            Only::Link => &[Verb::Link],
+            Only::Rename => &[Verb::Rename, Verb::Exchange],
+            Only::Remove => &[Verb::Remove, Verb::Rename],
+            Only::Write => &[Verb::Write],
+            Only::Abandon => &[Verb::Abandon],
+            Only::Truncate => &[Verb::Truncate],
+            Only::Finish => &[Verb::Write, Verb::Rename, Verb::Exchange, Verb::Link],
+        }
+    }
+
+    fn admits(self, report: &Report, top: &[Name]) -> bool {
+        let arrives =
+            report.path.as_ref().is_none_or(|it| it.starts_with(top) || top.starts_with(it));
+        self.verbs().contains(&report.verb)
+            && match (self, report.verb) {
+                (Only::Remove, Verb::Rename) => report.replaces && arrives,
+                (Only::Finish, Verb::Rename) => arrives,
+                _ => true,
+            }
+    }
+}
+
+fn cursor(text: &str) -> Result<Cursor> {
+    text.trim().parse().ok().context("it is no cursor of `baton events`, or is cut short")
+}
+
+pub async fn check_level(dialer: &Dialer) -> Result<()> {
+    let status = dialer.status().await?;
+    ensure!(status.servers.iter().any(|it| it.up), "no server answers; see `baton status`");
+    ensure!(
+        status.level >= Level::L18 && status.level.has_keepers(),
+        "events need level 18; run `baton upgrade` first"
+    );
+    Ok(())
+}
+
+pub fn explain(error: EventError, volume: &Name) -> anyhow::Error {
+    let advice = match error {
+        EventError::NotRecorded | EventError::PartlyRecorded => {
+            format!("run `baton volume set /{volume} --events 30d`")
+        }
+        EventError::Expired | EventError::OtherRecording => {
+            "look at the files themselves, and begin again without the cursor".into()
+        }
+        EventError::Lost(_) => "restore it from a backup, or give a later --since".into(),
+        EventError::Unanswered(_) | EventError::Client(_) => "see `baton status`".into(),
+    };
+    anyhow!("/{volume}: {error}; {advice}")
+}
+
+pub async fn run(mut args: Args) -> Result<()> {
+    let mut file = args.resume.take().map(CursorFile::open).transpose()?;
+    let (dialer, object) = Object::find(&args.target, &args.path, Purpose::Any).await?;
+    let names = object.path.iter().skip(1).map(|it| Name::new(it.as_bytes()));
+    let names = names.collect::<Result<Vec<_>, _>>().with_context(|| object.shown())?;
+    let no_volume = || {
+        format!(
+            "{} is in no volume, and only volumes have events; see `baton volume list`",
+            object.shown()
+        )
+    };
+    let (name, path) = names.split_first().with_context(no_volume)?;
+    let volume = AdminClient::new(&dialer).lookup(baton_protocol::Id::ROOT, name.clone()).await?;
+    let volume = volume.map(|it| it.id).filter(|it| it.is_volume()).with_context(no_volume)?;
+    check_level(&dialer).await?;
+
+    let since = args.since.map(|since| match since {
+        Moment::Ago(time) => Timestamp(clock::wall().0.saturating_sub(nanos(time))),
+        Moment::At(time) => Timestamp(nanos(time.duration_since(UNIX_EPOCH).unwrap_or_default())),
+    });
+    let start = match (args.after.take().or_else(|| file.as_ref()?.cursor()), since) {
+        (Some(cursor), _) => Start::After(cursor),
+        (None, None) if args.follow => Start::Now,
+        (None, since) => Start::Since(since.unwrap_or(Timestamp(i64::MIN))),
+    };
+    let since = since.filter(|_| matches!(start, Start::Since(_)));
+    if args.only.is_empty() {
+        args.only = <Only as clap::ValueEnum>::value_variants().into();
+    }
+    let verbs = BTreeSet::from_iter(args.only.iter().flat_map(|it| it.verbs()).copied());
+    let client = client_of(&dialer, false)?;
+    let streams = client.events(volume, (!args.follow).then_some(PATIENCE));
+    let shown = async {
+        let mut reader =
+            streams.reader(path.into(), verbs, start).await.map_err(|it| explain(it, name))?;
+        if since.is_some_and(|it| it < reader.whole_since()) {
+            complain!(
+                "baton: the events of /{name} go back only to {}",
+                output::time(reader.whole_since())
+            );
+        }
+        show(&args, (name, path), &mut reader, file.as_mut()).await
+    };
+    let shown = shown.await;
+    if shown.is_ok() {
+        client.shutdown().await?;
+    }
+    // A reader such as `head` has had all that it wants.
+    shown.or_else(|error| match error.downcast_ref::<std::io::Error>() {
+        Some(it) if it.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error),
+    })
+}
+
+fn nanos(time: Duration) -> i64 {
+    time.as_nanos().try_into().unwrap_or(i64::MAX)
+}
+
+async fn show(
+    args: &Args,
+    (volume, path): (&Name, &[Name]),
+    reader: &mut Reader,
+    mut file: Option<&mut CursorFile>,
+) -> Result<()> {
+    let style = match (args.output.json, args.follow) {
+        (false, _) => Style::Text,
+        (true, false) => Style::Json,
+        (true, true) => Style::JsonLines,
+    };
+    let mut printer = Printer::new(style, volume);
+    if args.follow
+        && let Some(file) = &mut file
+    {
+        file.save(reader.cursor())?;
+    }
+    loop {
+        while let Some(report) = reader.next().await.map_err(|it| explain(it, volume))? {
+            if args.only.iter().any(|it| it.admits(&report, path)) {
+                printer.print(&report, reader).context("cannot write the events")?;
+            }
+        }
+        printer.flush(reader).context("cannot write the events")?;
+        if let Some(file) = &mut file {
+            file.save(reader.cursor())?;
+        }
+        if !args.follow {
+            return Ok(());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
