@@ -131,7 +131,7 @@ The trials are in the commit "Try failing a stat, showing one byte, and taking i
 Each cell was run. The second row breaks the demand that retries succeed, and the third invents a size and trades this loss for another. Two more answers suit only GNU tar: it opens a file that lacks a read bit, and 1.34 complains of a ctime that moves. A false mode would be copied by `rsync` and `chmod +x`.
 The one true cure is that no file loses all of its bytes: the first write to an empty file would be committed. Each frame would then wait for a block, and a `write` that returns from the buffer is what the main job lives on. [Small files often get that anyway](first-writes.md).
 
-**W1302.** `mmap`, `mprotect` and a store into a present page send us no request. So these two runs give the mount the same requests: a program reads a page through a read-only mapping, or it reads the page and then stores into it through a writable one. After `SIGKILL` the shard has only what the mount had sent, so it must answer both alike, and the second has lost a store. `/proc/PID/maps` is out of date as soon as it is read.
+**W1302.** This proof was wrong, since [the watchdog outlives the mount](last-stores.md). `mmap`, `mprotect` and a store into a present page send us no request. So these two runs give the mount the same requests: a program reads a page through a read-only mapping, or it reads the page and then stores into it through a writable one. After `SIGKILL` the shard has only what the mount had sent, so it must answer both alike, and the second has lost a store. `/proc/PID/maps` is out of date as soon as it is read.
 We tried taking pages back after two idle read leases. A file was then whole after a crash 6 s later, and still refused after one at once. It would drop the pages of every quiet mapping by a timer, and each drop can lose a direct read (L14). That trades an error for a loss, so it is not in.
 
 **W1005.** The shard knows only what was logged before a write returned. Two streams that differ only in their last buffered write leave the same log, so a record that the shorter one's rewriting ends would vouch for the longer. To be exact, each write must wait for a commit, as a database's now does.

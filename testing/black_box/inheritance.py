@@ -23,8 +23,8 @@ class Death:
     # The files that may lack a write, and those that the audit shows to lack one.
     maybe_incomplete: set[str]
     incomplete: set[str]
-    # Those whose pages were read through a descriptor that could have mapped them for writing (W1302).
-    only_read: set[str]
+    # If no watchdog could vouch for them, those whose pages were used while a descriptor could have mapped them for writing (W1302).
+    in_doubt: set[str]
 
 
 def file_of(r: dict) -> str:
@@ -41,9 +41,19 @@ def written_file(r: dict) -> str | None:
     return file_of(r) if is_write else None
 
 
-def is_mapped_for_writing(r: dict) -> bool:
-    """Linux tells a mount of no store, so such a file may lack one for as long as it is open, even after msync."""
-    return str(r.get("how")).startswith(("store", "map-rw"))
+def is_by_a_mapping(r: dict) -> bool:
+    return str(r.get("how")).startswith(("store", "map"))
+
+
+def could_map_for_writing(r: dict) -> bool:
+    """Whether its descriptor can read and write."""
+    how = str(r.get("how"))
+    return how.startswith("store") or how.endswith("rw") or r["op"] == "put" and how == "uring"
+
+
+def may_use_pages(r: dict) -> bool:
+    """Only a plain read through a descriptor that can write is sure to bypass them."""
+    return is_by_a_mapping(r) or r["op"] in ("get", "compare") and r.get("how") not in (*SIZES, "read-rw", "uring-rw")
 
 
 def covers(r: dict, write: dict) -> bool:
@@ -57,8 +67,8 @@ def covers(r: dict, write: dict) -> bool:
 
 
 class Inheritance:
-    def __init__(self, history: list[dict], down: dict[int, list[tuple[float, float]]]) -> None:
-        self.history = history
+    def __init__(self, history: list[dict], down: dict[int, list[tuple[float, float]]], unwatched_deaths: set[float]) -> None:
+        self.history, self.unwatched_deaths = history, unwatched_deaths
         self.acknowledgements = [r for r in history if r["op"] in ("visit", "acknowledge")]
         audit = [r for r in history if r.get("who", "").startswith("audit") and "err" not in r]
         self.final_sizes = {r["key"]: r["val"] for r in audit if r["op"] == "get" and "grow" in r["key"] and "val" in r}
@@ -85,15 +95,16 @@ class Inheritance:
         # A recorder has one file open on a mount, so it has closed a mapping by the time that it uses a newer descriptor.
         reopened = {r["who"]: r["since"] for r in life if r["since"] != r["t0"] and r["t1"] < at - CLOSING}
         still_open = [r for r in life if r["since"] >= reopened.get(r["who"], -INF)]
-        maybe, surely = {file_of(r) for r in still_open if is_mapped_for_writing(r)}, set()
-        only_read = {file_of(r) for r in still_open if r.get("how") in ("sendfile-rw", "splice-rw")}
+        mappable = {file_of(r) for r in still_open if could_map_for_writing(r) and at in self.unwatched_deaths}
+        in_doubt = mappable & {file_of(r) for r in life if may_use_pages(r)}
+        maybe, surely = set(), set()
         for file, its in writes.items():
             last = max(its, key=lambda r: r["t1"])
             if not any(covers(r, last) for r in done) and not all(self.has_survived(r) for r in its):
                 maybe.add(str(file))
             if any("err" not in r and r["t1"] < at and self.has_survived(r) is False for r in its):
                 surely.add(str(file))
-        return Death(mount, at, min([r["t1"] for r in visits if r["t0"] > at], default=INF), maybe, surely, only_read)
+        return Death(mount, at, min([r["t1"] for r in visits if r["t0"] > at], default=INF), maybe, surely, in_doubt)
 
     def standing(self, r: dict) -> Iterator[Death]:
         return (it for it in self.deaths if it.mount == r["m"] and it.at < r["t1"] and r["t0"] < it.visited)
@@ -102,7 +113,7 @@ class Inheritance:
         return any(it.maybe_incomplete if r.get("how") == "syncfs" else file_of(r) in it.maybe_incomplete for it in self.standing(r))
 
     def shows_w1302(self, r: dict) -> bool:
-        return self.is_refusal(r) and any(it.only_read if r.get("how") == "syncfs" else file_of(r) in it.only_read for it in self.standing(r))
+        return self.is_refusal(r) and any(it.in_doubt if r.get("how") == "syncfs" else file_of(r) in it.in_doubt for it in self.standing(r))
 
     def excuses(self, r: dict) -> bool:
         return self.is_refusal(r) and self.may_be_incomplete(r)
@@ -116,7 +127,7 @@ class Inheritance:
         # A link and a syncfs vouch too.
         syncs |= how == "syncfs" or r["op"] == "story" and how == "link"
         # A store faults its page in, which is a read.
-        return r.get("err") == "EIO" and (reads or syncs) or r.get("err") == "EFAULT" and (is_mapped_for_writing(r) or how == "map")
+        return r.get("err") == "EIO" and (reads or syncs) or r.get("err") == "EFAULT" and is_by_a_mapping(r)
 
     def vouchers(self, is_live: Callable[[dict], bool]) -> Iterator[tuple[dict, str]]:
         """The operations that had to fail, each with the file that lacks a write."""
@@ -132,7 +143,7 @@ class Inheritance:
                         yield r, file_of(r)
 
 
-def planted(r: Callable[..., dict], kill: Callable[[float], dict]) -> list[tuple[str | None, list[dict]]]:
+def planted(r: Callable[..., dict], kill: Callable[..., dict]) -> list[tuple[str | None, list[dict]]]:
     """Histories around a death of mount 0 at 1000 s. Each is lawful, or has a wrong `failure` or a wrong `success`."""
     def put(t: float, how: str = "wo", key: str = "grow.9") -> dict:
         return r("put", t, key=key, val=int(t), how=how)
@@ -140,15 +151,24 @@ def planted(r: Callable[..., dict], kill: Callable[[float], dict]) -> list[tuple
     def audit(size: int) -> dict:
         return r("get", 2000, 1, who="audit", key="grow.9", val=size, how="fstat", own=False)
 
+    def seen(how: str) -> dict:
+        return r("get", 990, key="grow.9", how=how, own=False)
+
     def section(t: float, **fields: object) -> dict:
         return r("section", t, key="count", locked=t, **fields)
 
     lost, refused = [put(990), put(999), kill(1000)], r("sync", 1010, how="syncfs", err="EIO")
     read = r("get", 1010, key="grow.9", how="read", own=True)
+    stored = [put(990, "store"), r("sync", 991, key="grow.9", val=990, how="msync")]
     locked = [section(999, val=1, written=999), kill(1000)]
     histories: list[tuple[str | None, list[dict]]] = [
         (None, [*lost, refused, audit(990)]), (None, [*lost, dict(read, err="EIO")]), (None, [*lost, dict(refused, how="fsync", key="grow.9")]),
-        (None, [put(990, "store"), r("sync", 991, key="grow.9", val=990, how="msync"), kill(1000), refused]),
+        (None, [put(990, "store"), kill(1000), refused]), (None, [*stored, kill(1000, forced=True), refused]), ("failure", [*stored, kill(1000), refused]),
+        # The file was only read.
+        *(("failure", [seen(how), kill(1000), dict(read, err="EIO")]) for how in ("sendfile-rw", "uring-rw", "map-rw")),
+        ("failure", [seen("sendfile-rw"), kill(1000), dict(read, how="map", err="EFAULT")]), ("failure", [*lost, dict(read, how="lseek", err="EIO")]),
+        (None, [seen("read-rw"), seen("splice"), kill(1000, forced=True), dict(read, err="EIO")]),
+        *(("failure", [seen(how), kill(1000, forced=True), dict(read, err="EIO")]) for how in ("read-rw", "splice")),
         ("failure", [*lost, dict(refused, m=2)]), ("failure", [*lost, dict(refused, how="fsync", key="other")]), ("failure", [*lost, dict(refused, err="ENOSPC")]),
         ("failure", [*lost, dict(read, how="stat", err="EIO")]), ("failure", [*lost, dict(put(1010), err="EIO")]), ("failure", [*lost, dict(r("visit", 1005), ok=True), refused]),
         (None, [*lost, r("story", 1010, key="grow.9", how="link", rule="D4 names", err="EIO")]), (None, [*lost, r("draft", 1010, key="grow.9", how="read", err="EIO")]),
@@ -160,7 +180,7 @@ def planted(r: Callable[..., dict], kill: Callable[[float], dict]) -> list[tuple
         ("failure", [put(990), put(999, "sync"), kill(1000), refused]), ("failure", [put(990), r("sync", 999, how="syncfs"), kill(1000), refused]),
         ("failure", [section(999, val=1, written=999, done=999.1), kill(1000), refused]),
         ("failure", [r("draft", 990, key="draft"), r("put", 999, key="published", val=1, how="rename", name=True), kill(1000), refused]),
-        ("failure", [put(980, "store"), r("sync", 981, key="grow.9", val=980, how="msync"), dict(r("draft", 991), since=990), kill(1000), refused]),
+        ("failure", [put(980, "store"), r("sync", 981, key="grow.9", val=980, how="msync"), dict(r("draft", 991), since=990), kill(1000, forced=True), refused]),
         # No data was written since the last acknowledgement.
         ("failure", [r("draft", 999, key="a", how="chown"), kill(1000), refused]), ("failure", [put(990), r("acknowledge", 995), kill(1000), refused]),
         # A section may fail in its read or its sync, but not in its lock, write or unlock.

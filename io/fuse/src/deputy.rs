@@ -71,6 +71,11 @@ impl Table {
         &self.entries[..self.used.load(SeqCst) as usize]
     }
 
+    /// Some file may have been refused a post.
+    pub(crate) fn is_full(self) -> bool {
+        self.in_use().len() == FILES_MAX
+    }
+
     /// All files that have a post, and some that have had one.
     pub(crate) fn files(self) -> impl Iterator<Item = NodeId> {
         self.in_use().iter().map(|[node, ..]| NodeId(node.load(SeqCst)))

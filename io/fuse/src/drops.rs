@@ -56,6 +56,8 @@ pub struct Drops {
     free: Vec<usize>,
     parts: VecDeque<Stretch>,
     running: usize,
+    /// Some task has been killed, perhaps before its notice was through.
+    pub is_any_cut_short: bool,
 }
 
 impl Drops {
@@ -66,12 +68,14 @@ impl Drops {
             free: Vec::from_iter(0..TASKS_MAX),
             parts: VecDeque::with_capacity(PARTS_MAX),
             running: 0,
+            is_any_cut_short: false,
         }
     }
 
     /// Finds out which tasks have ended or stopped.
     pub fn look(&mut self) {
-        while let Ok(Some((ended, _))) = rustix::process::wait(WaitOptions::NOHANG) {
+        while let Ok(Some((ended, status))) = rustix::process::wait(WaitOptions::NOHANG) {
+            self.is_any_cut_short |= !status.exited();
             self.free.extend(self.tasks.extract_if(.., |it| it.id == ended).map(|it| it.place));
         }
         for Task { id, stretch, .. } in &mut self.tasks {
@@ -109,8 +113,17 @@ impl Drops {
         self.parts.clear();
     }
 
+    /// As [`Drops::begin`], for a task that only waits for the file's lock.
+    pub fn begin_passing_lock(&mut self, connection: BorrowedFd, node: NodeId) -> bool {
+        let nothing = Stretch { node, bytes: 0..0, size: 0 };
+        self.send(connection, Kernel::notice_that_passes_lock(node), nothing)
+    }
+
     fn start(&mut self, connection: BorrowedFd, stretch: Stretch) -> bool {
-        let notice = Kernel::notice_of_pages(stretch.node, &stretch.bytes);
+        self.send(connection, Kernel::notice_of_pages(stretch.node, &stretch.bytes), stretch)
+    }
+
+    fn send(&mut self, connection: BorrowedFd, notice: [u8; 40], stretch: Stretch) -> bool {
         let Some(&place) = self.free.last().filter(|_| self.running < RUNNING_MAX) else {
             return false;
         };

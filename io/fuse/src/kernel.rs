@@ -149,6 +149,20 @@ impl Kernel {
         Kernel::notice_of_inode([number, NO_PAGES, 0])
     }
 
+    /// A notice that does nothing but wait for the lock of a regular file.
+    pub(crate) fn notice_that_passes_lock(file: NodeId) -> [u8; 40] {
+        let mut notice = Kernel::notice_of_inode([file.0, 0, u64::from_ne_bytes(*b"no name\0")]);
+        notice[..16].copy_from_slice(&header(INVAL_ENTRY, 0, 24));
+        notice[24..28].copy_from_slice(&7u32.to_ne_bytes());
+        notice
+    }
+
+    /// Has the kernel queue again all requests that have been read and not answered. One before Linux 6.9 refuses it.
+    pub(crate) fn notice_to_resend() -> [u8; 16] {
+        const RESEND: i32 = 7;
+        header(RESEND, 0, 0)
+    }
+
     fn notice_of_inode(words: [u64; 3]) -> [u8; 40] {
         let mut notice = [0; 40];
         notice[..16].copy_from_slice(&header(INVAL_INODE, 0, 24));

@@ -238,6 +238,9 @@ impl Header {
     }
 }
 
+/// The flag of a write that is a write-back.
+pub(crate) const WRITE_CACHE: u32 = 1 << 0;
+
 macro_rules! opcodes {
     ($($name:ident = $number:literal,)*) => {
         pub(crate) mod opcode {
@@ -281,7 +284,6 @@ impl Operation {
         use opcode::*;
         const GETATTR_FH: u32 = 1 << 0;
         const READ_LOCKOWNER: u32 = 1 << 1;
-        const WRITE_CACHE: u32 = 1 << 0;
         const WRITE_KILL_SUIDGID: u32 = 1 << 2;
         const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
 

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
@@ -271,9 +271,30 @@ pub fn shared_words<W: Word>(count: usize) -> io::Result<&'static [W]> {
     }
 }
 
+/// Reads into `buffer`. The kernel puts the first bytes into `head`, where they outlast this process.
+pub fn read_by_way_of(
+    file: BorrowedFd,
+    head: &[AtomicU32],
+    buffer: &mut [u8],
+) -> Result<usize, Errno> {
+    let (start, rest) = buffer.split_at_mut(size_of_val(head));
+    let parts = [
+        libc::iovec { iov_base: head.as_ptr().cast_mut().cast(), iov_len: start.len() },
+        libc::iovec { iov_base: rest.as_mut_ptr().cast(), iov_len: rest.len() },
+    ];
+    // SAFETY: both parts are that long, and atomics may be written through a shared reference.
+    let len = unsafe { libc::readv(file.as_raw_fd(), parts.as_ptr(), 2) };
+    let failure = |_| Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO);
+    let len = usize::try_from(len).map_err(failure)?;
+    for (bytes, word) in start.as_chunks_mut().0.iter_mut().zip(head) {
+        *bytes = word.load(Relaxed).to_ne_bytes();
+    }
+    Ok(len)
+}
+
 /// An atomic integer.
 pub trait Word {}
-impl Word for std::sync::atomic::AtomicU32 {}
+impl Word for AtomicU32 {}
 impl Word for AtomicU64 {}
 
 /// A line for each hierarchy, such as `0::/system.slice`.

@@ -10,17 +10,20 @@
 //! so that comes once every drop has begun. Their tasks would keep the connection open if the watchdog
 //! were killed meanwhile, so where that is likely it aborts first. If the abort has come too soon
 //! for some file, as with `umount -f`, it [kills the mappers](crate::stale_pages).
+//!
+//! If a file could be mapped for writing, the abort also waits for the drops to end, which shows [what is lost](LastStores).
 
 use std::ffi::{CStr, CString};
 use std::io;
 use std::iter::Peekable;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Signal, getpid, getppid};
+use rustix::process::{Pid, Signal, getpid, getppid};
 use rustix::time::Timespec;
 
 use crate::deputy::Table;
@@ -31,10 +34,12 @@ use crate::read_gate::{self, Groups, Marks};
 use crate::side_process::{self, peek};
 use crate::stale_pages::{self, Files};
 use crate::wire::REAL_ROOT;
-use crate::{Kernel, Notice, sys};
+use crate::{Kernel, LastStores, Notice, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const SWEEP_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+/// After this the abort comes, and no word of the last stores is left.
+const WRITE_BACKS_TAKE: Duration = Duration::from_secs(2);
 
 /// Fails if we have no way to abort the connection.
 pub(crate) fn start(
@@ -42,13 +47,15 @@ pub(crate) fn start(
     (major, minor): (u32, u32),
     Groups { descriptors: [group, second, files_group], most_waiting }: Groups,
     table: Table,
+    stores: LastStores,
 ) -> io::Result<()> {
     let switch = open_abort_switch(major << 20 | minor)?;
     // Beside a clone, the requests that we have read fail when our own descriptor closes.
     let connection = sys::clone_connection(&kernel.device)?;
     rustix::io::ioctl_fionbio(&connection, true)?;
+    let is_old = !kernel.notify(Notice::Prune(&[]));
     let (mut drops, mut request, aborts_first) =
-        (Drops::new(), vec![0; BUFFER], must_abort_first(kernel));
+        (Drops::new(), vec![0; BUFFER], must_abort_first(is_old));
     let status = CString::new(format!("/proc/{}/status", std::process::id()))?;
     let generation = kernel.generation.below;
     // This signal also wakes it if it has been stopped.
@@ -64,16 +71,29 @@ pub(crate) fn start(
         {}
         table.watchdog.store(0, SeqCst);
         read_gate::shut([group, second]);
+        let word = if has_ended(connection) { None } else { stores.begin_word() };
         let mut files = table.files().peekable();
-        let mut advance = |drops: &mut Drops, files: &mut Peekable<_>| {
-            refuse_a_request(connection, &mut request);
+        let mut queue = Requests { connection, buffer: &mut request, stores };
+        let advance = |queue: &mut Requests, drops: &mut Drops, files: &mut Peekable<_>| {
+            queue.refuse_one();
             drops.look();
             while files.next_if(|file| drops.begin(connection, *file, 0)).is_some() {}
             drops.are_running()
         };
-        while !aborts_first && !has_ended(connection) && advance(&mut drops, &mut files) {}
+        while !aborts_first && !has_ended(connection) && advance(&mut queue, &mut drops, &mut files)
+        {
+        }
         if !aborts_first {
             table.dues.send_due(connection, u64::MAX);
+        }
+        if let Some(word) = word {
+            word.finish(match stores.may_be_in_pages() {
+                false => Ok(()),
+                true if aborts_first || table.is_full() => {
+                    Err("not all pages could be dropped first")
+                }
+                true => queue.see_last_write_backs(&mut drops, is_old.then_some((table, mount))),
+            });
         }
         let is_too_soon = files.peek().is_some() || has_ended(connection);
         _ = rustix::io::write(switch, b"1");
@@ -83,7 +103,7 @@ pub(crate) fn start(
         if is_too_soon && rustix::io::write(connection, &notice).is_err() {
             end_mappers((major, minor), generation, group);
         }
-        while advance(&mut drops, &mut files) || !drops.have_ended() {}
+        while advance(&mut queue, &mut drops, &mut files) || !drops.have_ended() {}
     })
 }
 
@@ -108,23 +128,81 @@ fn is_ending(status: &CStr) -> bool {
     shows(b"\nCoreDumping:\t1") || shows(b"\nFDSize:\t0")
 }
 
-/// Fails the next request as the abort will, or waits a moment.
-fn refuse_a_request(connection: BorrowedFd, request: &mut [u8]) {
-    _ = poll(&mut [PollFd::new(&connection, PollFlags::IN)], Some(&LOOK_EVERY));
-    match rustix::io::read(connection, &mut *request) {
-        Ok(_) => _ = rustix::io::write(connection, &Kernel::refusal_of(request, Errno::NOTCONN)),
-        // The connection has ended, and no longer lets us sleep.
-        Err(Errno::NODEV) => _ = poll(&mut [], Some(&LOOK_EVERY)),
-        Err(_) => {}
+/// Those that the kernel still makes of the dead mount.
+struct Requests<'a> {
+    connection: BorrowedFd<'a>,
+    buffer: &'a mut [u8],
+    stores: LastStores,
+}
+
+impl Requests<'_> {
+    /// Fails the next as the abort will, or waits a moment. Returns whether the queue was found empty.
+    fn refuse_one(&mut self) -> bool {
+        _ = poll(&mut [PollFd::new(&self.connection, PollFlags::IN)], Some(&LOOK_EVERY));
+        self.refuse_one_at_once()
+    }
+
+    fn refuse_one_at_once(&mut self) -> bool {
+        let read = rustix::io::read(self.connection, &mut *self.buffer);
+        match read {
+            Ok(len) => {
+                self.stores.note(&self.buffer[..len]);
+                let refusal = Kernel::refusal_of(self.buffer, Errno::NOTCONN);
+                _ = rustix::io::write(self.connection, &refusal);
+            }
+            // The connection has ended, and no longer lets us sleep.
+            Err(Errno::NODEV) => _ = poll(&mut [], Some(&LOOK_EVERY)),
+            Err(_) => {}
+        }
+        read == Err(Errno::AGAIN)
+    }
+
+    /// Every drop has begun. Counts all write-backs that they bring about, and all earlier ones, or says why it cannot.
+    ///
+    /// An `old` kernel's drop does not wait for those that are held back, by the holder of a file's lock or behind an
+    /// answer that a thread of the mount is still giving.
+    fn see_last_write_backs(
+        &mut self,
+        drops: &mut Drops,
+        old: Option<(Table, Pid)>,
+    ) -> Result<(), &'static str> {
+        let (connection, began) = (self.connection, Instant::now());
+        let check = || match began.elapsed() < WRITE_BACKS_TAKE {
+            _ if has_ended(connection) => Err("the connection was aborted first"),
+            true => Ok(()),
+            false => Err("the pages were not dropped in time"),
+        };
+        while !drops.have_ended() || old.is_some_and(|(_, mount)| getppid() == Some(mount)) {
+            // A thread of the mount may be waiting, in a notice, for a request that only it could answer.
+            if self.refuse_one() {
+                _ = rustix::io::write(connection, &Kernel::notice_to_resend());
+            }
+            drops.look();
+            check()?;
+        }
+        let mut files = old.into_iter().flat_map(|(table, _)| table.files()).peekable();
+        while files.peek().is_some() || !drops.have_ended() {
+            while files.next_if(|file| drops.begin_passing_lock(connection, *file)).is_some() {}
+            self.refuse_one();
+            drops.look();
+            check()?;
+        }
+        while !self.refuse_one_at_once() {
+            check()?;
+        }
+        match drops.is_any_cut_short {
+            true => Err("a drop of pages was killed"),
+            false if self.stores.may_have_missed_one() => Err("a thread died as it read a request"),
+            false => Ok(()),
+        }
     }
 }
 
 /// A pid namespace ends with its first process, which is this one or may be waiting for it. An old
 /// kernel takes notices after the abort too, so nothing is lost there if the watchdog does live on.
-fn must_abort_first(kernel: &Kernel) -> bool {
+fn must_abort_first(is_old: bool) -> bool {
     /// `PID_NS_INIT_INO` of `<linux/nsfs.h>`.
     const FIRST: u64 = 0xEFFF_FFFC;
-    let is_old = !kernel.notify(Notice::Prune(&[]));
     std::process::id() == 1
         || is_old && !rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|it| it.st_ino == FIRST)
 }

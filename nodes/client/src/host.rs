@@ -218,6 +218,11 @@ pub trait UpperCache: Send + Sync + 'static {
         true
     }
 
+    /// Whether it is certain that the machine's dead mount, whose record this is, had committed every store into the file's pages.
+    fn knows_stores_saved(&self, _record: baton_protocol::MarkReport) -> BoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// The attributes of a directory that has been removed, if somebody may still be working in it.
     fn remains(&self, _dir: Id) -> Option<crate::Attr> {
         None

@@ -74,7 +74,10 @@ impl Client {
             return Ok(false);
         };
         let review = driver.with(|core| core.begin_review());
-        let reports = self.marks(machine, &[id]).await?;
+        let mut reports = self.marks(machine, &[id]).await?;
+        if self.report_saved_stores(&reports).await {
+            reports = self.marks(machine, &[id]).await?;
+        }
         // Its records have gone with the file, which may still be open here.
         let is_incomplete = || driver.with(|core| core.check_complete(id)).is_err();
         if reports.is_empty() && is_incomplete() && self.has_no_name(id).await {
@@ -87,6 +90,25 @@ impl Client {
             driver.lost.notify_one();
         }
         Ok(findings.has_own)
+    }
+
+    /// Returns whether that may have narrowed any of these records.
+    async fn report_saved_stores(&self, reports: &[MarkReport]) -> bool {
+        let Some(upper) = &self.driver().options.upper_cache else { return false };
+        let mut is_narrowed = false;
+        for record in reports.iter().filter(|it| it.is_lost && it.mark.has_pages) {
+            let (id, session, version) = (record.id, record.session, record.mark.version);
+            if session != self.session() && upper.knows_stores_saved(record.clone()).await {
+                is_narrowed |=
+                    self.driver().ask(Op::StoresSaved { id, session, version }).await.is_ok();
+            }
+        }
+        is_narrowed
+    }
+
+    /// Whether every write to the file that has returned here is committed.
+    pub fn has_committed_all_of(&self, id: Id) -> bool {
+        self.driver().with(|core| !core.is_dirty(id) && core.check_complete(id).is_ok())
     }
 
     /// For a caller that has just had the file's inode.

@@ -39,6 +39,7 @@ fn of_edit(edit: &Edit) -> Level {
         Edit::Snapshot(_) | Edit::PackedPuts(_) => Level::L15,
         Edit::Mark { .. } | Edit::MarkedLoss { .. } => Level::L16,
         Edit::Event(..) => Level::L18,
+        Edit::LostWrites { .. } => Level::L18,
         _ => Level::FIRST,
     }
 }
@@ -51,6 +52,7 @@ fn of_subtree(subtree: &SubtreeState) -> Level {
         Table::Snapshots(_) => Level::L15,
         Table::Histories(_) => Level::L16,
         Table::MarksOfHolds(_) | Table::MarksOfLosses(_) => Level::L16,
+        Table::LostWrites(_) => Level::L18,
     };
     subtree.tail().into_iter().map(of_table).max().unwrap_or_default()
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_protocol::Mark;
+use baton_protocol::{ByteRanges, Mark};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,4 +16,7 @@ pub struct Loss {
     /// of its own.
     #[serde(skip)]
     pub mark: Option<Arc<Mark>>,
+    /// The most that is missing if no store into a lent page is. It is stored likewise, and lasts as long as the mark's version.
+    #[serde(skip)]
+    pub written: Option<ByteRanges>,
 }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_protocol::{Id, Ino, Mark, SessionId};
+use baton_protocol::{ByteRanges, Id, Ino, Mark, SessionId};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -47,6 +47,8 @@ pub enum Table {
     /// It follows `Losses`.
     MarksOfLosses(BTreeMap<(Id, SessionId), Arc<Mark>>),
     Events(Events),
+    /// It follows `Losses`.
+    LostWrites(BTreeMap<(Id, SessionId), ByteRanges>),
 }
 
 impl SubtreeState {
@@ -72,7 +74,10 @@ impl SubtreeState {
         let lost = self.losses.iter().filter_map(|(key, it)| Some((*key, it.mark.clone()?)));
         let (held, lost) = (BTreeMap::from_iter(held), BTreeMap::from_iter(lost));
         let held = (!held.is_empty()).then_some(Table::MarksOfHolds(held));
-        held.into_iter().chain((!lost.is_empty()).then_some(Table::MarksOfLosses(lost))).collect()
+        let lost = (!lost.is_empty()).then_some(Table::MarksOfLosses(lost));
+        let written = self.losses.iter().filter_map(|(key, it)| Some((*key, it.written.clone()?)));
+        let written = Some(BTreeMap::from_iter(written)).filter(|it| !it.is_empty());
+        [held, lost, written.map(Table::LostWrites)].into_iter().flatten().collect()
     }
 }
 
@@ -161,6 +166,14 @@ impl<'de> Deserialize<'de> for SubtreeState {
                             Table::MarksOfLosses(marks) => {
                                 for (key, mark) in marks {
                                     state.losses.entry(key).and_modify(|it| it.mark = Some(mark));
+                                }
+                            }
+                            Table::LostWrites(all) => {
+                                for (key, bytes) in all {
+                                    state
+                                        .losses
+                                        .entry(key)
+                                        .and_modify(|it| it.written = Some(bytes));
                                 }
                             }
                             Table::Names(names) => state.names = names,

@@ -40,7 +40,9 @@ impl Undo {
             | Edit::Mark { id, session, .. } => {
                 Undo::Hold((id, session), own.holds.get(&(id, session)).map(Hold::without_locks))
             }
-            Edit::Loss { id, session, .. } | Edit::MarkedLoss { id, session, .. } => {
+            Edit::Loss { id, session, .. }
+            | Edit::MarkedLoss { id, session, .. }
+            | Edit::LostWrites { id, session, .. } => {
                 Undo::Loss((id, session), own.losses.get(&(id, session)).cloned())
             }
             Edit::Backlog { file, .. } => Undo::Backlog(file, own.backlogs.get(&file).cloned()),

@@ -82,11 +82,18 @@ pub fn recording(
         (
             id,
             session,
-            Loss { client: name_of(cx, sessions, session), credential, is_certain, mark: None },
+            Loss {
+                client: name_of(cx, sessions, session),
+                credential,
+                is_certain,
+                mark: None,
+                written: None,
+            },
         )
     } else {
         let client = "more than can be listed".into();
-        let loss = Loss { client, credential: u64::MAX, is_certain: false, mark: None };
+        let loss =
+            Loss { client, credential: u64::MAX, is_certain: false, mark: None, written: None };
         (cx.state.ownership.boundary(id), GATHERED, loss)
     };
     let is_news = losses.get(&(id, session)).is_none_or(|it| is_certain && !it.is_certain);

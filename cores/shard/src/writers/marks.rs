@@ -74,17 +74,22 @@ pub fn record_if_ended(
     if !is_ended || is_blanked || is_off(Defence::MarksBecomeRecords) {
         return;
     }
+    let mut written = mark.has_pages.then(|| mark.bytes.clone());
     let mut mark = Mark { bytes: lacking(draft, id, hold, mark), ..mark.clone() };
     let earlier = cx.state.own.losses.get(&key);
     if let Some(earlier) = earlier.and_then(|it| it.mark.as_ref()) {
         (mark.since, mark.bytes) = (earlier.since, mark.bytes.with(earlier.bytes.iter()));
         mark.has_pages |= earlier.has_pages;
+        written = written.map(|it| it.with(earlier.bytes.iter()));
     }
     if !mark.bytes.is_empty() {
         let (client, is_certain) =
             (losses::name_of(cx, sessions, session), earlier.is_some_and(|it| it.is_certain));
-        let loss = Loss { client, credential: hold.credential, is_certain, mark: None };
+        let loss =
+            Loss { client, credential: hold.credential, is_certain, mark: None, written: None };
         draft.change.edits.push(Edit::MarkedLoss { id, session, loss, mark: Arc::new(mark) });
+        let written = written.filter(|_| cx.io.level() >= Level::L18);
+        draft.change.edits.extend(written.map(|bytes| Edit::LostWrites { id, session, bytes }));
     }
 }
 
@@ -131,6 +136,22 @@ pub fn amending(
         let is_certain = loss.is_certain || asker == key.1;
         let left = left.or(missing.is_empty().then(ByteRanges::default))?;
         Some(narrowing(key, Loss { is_certain, ..loss.clone() }, left))
+    }))
+}
+
+/// See [`Op::StoresSaved`](baton_protocol::Op::StoresSaved).
+pub fn sparing_stores(
+    cx: &Context,
+    key: (Id, SessionId),
+    version: u64,
+    rights: &Rights,
+) -> Result<Option<Edit>, Halt> {
+    Ok(losses::changeable(cx, key, rights)?.and_then(|loss| {
+        let mark = loss.mark.as_deref().filter(|it| it.version == version && it.has_pages)?;
+        let left =
+            loss.written.as_ref().map_or(mark.bytes.clone(), |it| mark.bytes.within(it.iter()));
+        let mark = Some(Arc::new(Mark { has_pages: false, ..mark.clone() }));
+        Some(narrowing(key, Loss { mark, ..loss.clone() }, left))
     }))
 }
 

@@ -112,6 +112,7 @@ impl Files {
             posts.lock().0.give_sign_of_life();
             if planned_at + *lead <= now() {
                 planned_at = now();
+                self.note_all_that_are_saved();
                 let nodes = Vec::from_iter(posts.lock().1.keys().copied());
                 for node in nodes {
                     if let Some(id) = self.plan(node, None) {

@@ -7,9 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_client::{Error, File};
-use baton_fuse::NodeId;
+use baton_fuse::{LastStores, NodeId};
 use baton_kernel_cache::Busy;
 use baton_kernel_cache::Originals;
+use baton_net::clock::tick as now;
+use baton_protocol::{SessionId, Tick};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -26,6 +28,9 @@ const ORIGINALS_BYTES: u64 = 256 << 20;
 pub struct Mappings {
     caches: Arc<Caches>,
     originals: Mutex<Originals>,
+    pub(super) last_stores: LastStores,
+    /// Whose pages these are, and since when.
+    life: (SessionId, Tick),
     /// Notified whenever a file begins or ends to shed pages.
     shedding: Notify,
     /// For the files that are being written just now.
@@ -58,12 +63,20 @@ impl Mappable {
 impl Drop for Mappable {
     fn drop(&mut self) {
         self.mappings.originals.lock().closed(self.node);
+        self.mappings.last_stores.closed();
     }
 }
 
 impl Mappings {
-    pub fn new(caches: Arc<Caches>, most_bytes: u64) -> Arc<Mappings> {
+    pub fn new(
+        caches: Arc<Caches>,
+        most_bytes: u64,
+        last_stores: LastStores,
+        session: SessionId,
+    ) -> Arc<Mappings> {
         Arc::new(Mappings {
+            last_stores,
+            life: (session, now()),
             caches,
             originals: Mutex::new(Originals::new(ORIGINALS_BYTES, most_bytes)),
             shedding: Notify::new(),
@@ -73,6 +86,7 @@ impl Mappings {
 
     pub fn open(self: &Arc<Self>, node: NodeId) -> Mappable {
         self.originals.lock().opened(node);
+        self.last_stores.opened(self.life.0, self.life.1);
         Mappable { mappings: self.clone(), node }
     }
 

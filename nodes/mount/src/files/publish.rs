@@ -35,8 +35,7 @@ impl Files {
         if self.has_stores(node) && !caller::syncs_all_of(caller.thread, node.ino().0, size).await {
             return self.sync_with_stores(open).await;
         }
-        self.collect_stores_of_twins(node).await?;
-        Ok(open.sync().await?)
+        self.sync(open).await
     }
 
     /// As `fsync`, for a caller that has the file's lock.
@@ -44,8 +43,14 @@ impl Files {
         if self.has_stores(open.node) {
             self.caches.drop_around_fetches(open.node, ALL_PAGES).await;
         }
+        self.sync(open).await
+    }
+
+    async fn sync(&self, open: &OpenFile) -> Result<()> {
         self.collect_stores_of_twins(open.node).await?;
-        Ok(open.sync().await?)
+        open.sync().await?;
+        self.note_if_saved(open.file.id());
+        Ok(())
     }
 
     pub(super) fn has_stores(&self, node: NodeId) -> bool {

@@ -30,8 +30,12 @@ impl Files {
         let open = self.get(handle)?;
         if open.is_writable() {
             *open.sought_end.lock() = Some(inode.size);
-        } else if !caller.is_the_mount() {
-            open.file.check_readable().await?;
+        } else if !caller.is_the_mount()
+            && let Err(why) = open.file.check_readable().await
+            // It shows no more than `fstat` does, and the next read asks again.
+            && !stacks::seeks(caller.thread).await
+        {
+            return Err(why.into());
         }
         self.caches.size(open.node, |size| size.rely_on(inode));
         self.caches.look_for_mark(open.node).await;

@@ -157,6 +157,7 @@ impl FileSystem {
                 let others = self.ask_succession(Inquiry::Sync, String::new()).await;
                 files.collect_stores_for_sync().await?;
                 Box::pin(untold_losses::sync(client, caller)).await?;
+                files.note_all_that_are_saved();
                 done(others)
             }
 

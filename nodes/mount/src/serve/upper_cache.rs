@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use baton_client::{Attr, Error, Generation, Stale, UpperCache};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Name};
+use baton_protocol::{Id, MarkReport, Name};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 
 use super::FileSystem;
@@ -69,6 +69,10 @@ impl UpperCache for KernelCache {
             let taken = it.files.take_pages_back(id);
             taken.then(async move |()| it.outwait_an_abort().await)
         })
+    }
+
+    fn knows_stores_saved(&self, record: MarkReport) -> BoxFuture<'static, bool> {
+        crate::files::knows_stores_saved(record).boxed()
     }
 
     fn last_path(&self, id: Id) -> Option<Vec<Name>> {

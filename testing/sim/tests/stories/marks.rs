@@ -208,6 +208,51 @@ fn a_file_whose_pages_were_lent_may_lack_stores_unless_they_were_given_back() {
     });
 }
 
+/// Its machine's watchdog has found that no store was lost.
+struct SavedStores;
+
+impl UpperCache for SavedStores {
+    fn forget(&self, _: Vec<Stale>) -> BoxFuture<'static, ()> {
+        ready(()).boxed()
+    }
+
+    fn knows_stores_saved(&self, _: baton_protocol::MarkReport) -> BoxFuture<'static, bool> {
+        ready(true).boxed()
+    }
+}
+
+#[test]
+fn a_file_whose_stores_were_saved_lacks_only_its_lost_writes_also_after_a_move_and_a_takeover() {
+    for has_written in [false, true] {
+        tell_with(mounts(), async move |stage| {
+            let with = |upper: Arc<dyn UpperCache>| {
+                stage.cluster.client_with(0, |options| {
+                    (options.machine, options.upper_cache) = (Some(Machine(7)), Some(upper.clone()));
+                })
+            };
+            let mapper = with(Arc::new(CleanPages));
+            let file = mapper.open(stage.file, Access::Write);
+            file.write(0..16).await.and(file.sync().await).unwrap();
+            mapper.client.prepare_to_map(stage.file).await.unwrap();
+            if has_written {
+                file.write(4..8).await.unwrap();
+            }
+            stage.cluster.kill_client(&mapper);
+            sleep(2 * WRITE_LEASE).await;
+            stage.move_to(B).await;
+            stage.cluster.kill_server(stage.server_of(B)).heal();
+            let has_level = stage.cluster.settings.level_at(1) >= baton_protocol::Level::L18;
+            let next = with(Arc::new(SavedStores));
+            // The history knows nothing of stores.
+            let is_whole = async || next.client.sync_file(stage.file).await.is_ok();
+            assert_eq!(is_whole().await, has_level && !has_written);
+            let file = next.open(stage.file, Access::Write);
+            file.write(4..8).await.unwrap();
+            assert_eq!(is_whole().await, has_level);
+        });
+    }
+}
+
 #[test]
 fn pages_that_were_lent_below_level_16_are_marked_after_the_upgrade() {
     let (upgraded_at, level_lasts) = (Duration::from_millis(1), Duration::from_secs(20));
