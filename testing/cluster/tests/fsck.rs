@@ -129,6 +129,38 @@ async fn a_wrong_link_count_of_something_that_keeps_changing_is_not_sound() {
     assert!(names("problems", "/log") || names("unchecked", "/log"), "{report}");
 }
 
+#[tokio::test]
+async fn nor_is_a_file_with_a_wrong_link_count_that_keeps_being_renamed() {
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    let root = cluster.mount(0);
+    fs::write(root.join("0"), "pixels").unwrap();
+    syncfs(&root).unwrap();
+    let mut admin_client = AdminClient::new(&Dialer::connect(&cluster.addresses()).await.unwrap());
+    let id = admin_client.resolve("0").await.unwrap().id;
+    let inode = admin_client.inode(id).await.unwrap();
+    drop(admin_client);
+    cluster.down();
+    let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
+    forge(store, encode(&inode), encode(&Inode { nlink: 2, ..inode })).await;
+    cluster.up();
+
+    let (done, name) = (AtomicBool::new(false), |number: u64| root.join(number.to_string()));
+    let outputs = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let numbers = (0..).take_while(|_| !done.load(Relaxed));
+            numbers.for_each(|it| fs::rename(name(it), name(it + 1)).unwrap());
+        });
+        let outputs = [(); 5].map(|()| cluster.command(&["fsck", "--json"]).output());
+        done.store(true, Relaxed);
+        outputs.map(Result::unwrap)
+    });
+    for output in outputs {
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let listed = ["problems", "unchecked"].map(|list| &report[list][0]["subject"]);
+        assert!(listed.contains(&&id.to_string().into()) && !output.status.success(), "{report}");
+    }
+}
+
 async fn objects(store: &dyn Store, prefix: &str) -> Vec<(String, Vec<u8>)> {
     let mut objects = Vec::new();
     for listed in store.list(prefix).try_collect::<Vec<_>>().await.unwrap() {

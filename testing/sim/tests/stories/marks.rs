@@ -227,7 +227,8 @@ fn a_file_whose_stores_were_saved_lacks_only_its_lost_writes_also_after_a_move_a
         tell_with(mounts(), async move |stage| {
             let with = |upper: Arc<dyn UpperCache>| {
                 stage.cluster.client_with(0, |options| {
-                    (options.machine, options.upper_cache) = (Some(Machine(7)), Some(upper.clone()));
+                    (options.machine, options.upper_cache) =
+                        (Some(Machine(7)), Some(upper.clone()));
                 })
             };
             let mapper = with(Arc::new(CleanPages));

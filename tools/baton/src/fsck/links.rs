@@ -1,11 +1,9 @@
 //! Holds names against inodes, wherever each of them is. The first pass only sums them up. Later ones
 //! keep an account of each inode in the buckets whose sums differed, until it balances.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError};
-use baton_protocol::{Entry, Error, Id, Ino, Inode, Kind, Name, Timestamp};
+use baton_protocol::{Entry, Error, Id, Ino, Inode, Kind, Name, NameHash, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +13,8 @@ use super::sums::{Bucket, Sums};
 const ACCOUNTS_MAX: usize = 400_000;
 /// Any further names of an inode are only counted.
 const NAMES_KEPT: usize = 4;
+/// So many parts of listings are read to find the name of one directory.
+const LOOKS_MAX: usize = 256;
 
 /// What an inode and each of its names must agree on.
 #[derive(Clone, Copy, PartialEq, Hash, Serialize, Deserialize)]
@@ -65,8 +65,6 @@ pub struct Verdict {
     pub problems: Vec<Problem>,
     /// For the next pass to look at.
     pub suspects: FxHashSet<Bucket>,
-    /// The subjects of those problems that a rename may explain, since they are not where the pass has met them.
-    pub moving: BTreeSet<String>,
     /// They have inodes that are named, and that the pass has not met.
     pub missed_homes: Vec<Id>,
     /// Some suspects were let go, for want of room.
@@ -124,14 +122,12 @@ impl Links {
             Links::Exact { accounts, has_overflowed, .. } => {
                 verdict.has_overflowed = *has_overflowed;
                 for (&id, account) in accounts {
-                    if account.is_balanced() {
+                    if account.is_balanced()
+                        || id.is_directory()
+                            && account.inode.is_some()
+                            && account.is_only_in_its_parent(id, client).await?
+                    {
                         continue;
-                    }
-                    if !account.is_where_it_was_met(id, client).await? {
-                        verdict.moving.insert(id.to_string());
-                        if excused.contains(&id) {
-                            continue;
-                        }
                     }
                     let known = verdict.problems.len();
                     match account.inode {
@@ -159,16 +155,32 @@ impl Account {
         })
     }
 
-    /// Whether it has names, all of which still lead to it, and a directory still has the same parent.
-    async fn is_where_it_was_met(&self, id: Id, client: &mut AdminClient) -> Result<bool> {
+    /// A directory that keeps moving can elude every pass. But it tells where its one name should be, so this looks there.
+    async fn is_only_in_its_parent(&self, id: Id, client: &mut AdminClient) -> Result<bool> {
         let look = async {
-            for ((dir, name), _) in &self.names {
-                if client.lookup(*dir, name.clone()).await?.is_none_or(|it| it.id != id) {
-                    return Ok(false);
+            let (mut requests, mut last) = (0..LOOKS_MAX, None);
+            while self.seen as usize <= NAMES_KEPT && !requests.is_empty() {
+                let inode = Linked::of(id, &client.inode(id).await?);
+                let (Some(parent), true) = (inode.claim.parent, last != Some(inode.changed)) else {
+                    break;
+                };
+                let (mut claims, mut next) = (Vec::new(), Some(NameHash::default()));
+                while let Some((after, _)) = next.zip(requests.next()) {
+                    let names;
+                    (names, next) = client.read_dir(parent, after).await?;
+                    let its = names.into_iter().filter(|(_, it)| it.id == id);
+                    claims.extend(its.map(|(_, it)| Claim::of_name(parent, it)));
                 }
+                for ((dir, name), _) in self.names.iter().filter(|((dir, _), _)| *dir != parent) {
+                    let entry = client.lookup(*dir, name.clone()).await?.filter(|it| it.id == id);
+                    claims.extend(entry.map(|it| Claim::of_name(*dir, it)));
+                }
+                if next.is_none() && claims == [inode.claim] {
+                    return Ok(true);
+                }
+                last = Some(inode.changed);
             }
-            let parent = self.inode.and_then(|it| it.claim.parent);
-            Ok(!self.names.is_empty() && client.inode(id).await?.parent == parent)
+            Ok(false)
         };
         match look.await {
             Err(AdminError::Refused(_)) => Ok(false),

@@ -97,11 +97,14 @@ pub fn confirm(problems: &mut Vec<Problem>, last: &[Problem]) {
 }
 
 /// As [`confirm`], but a count that was wrong in another way in the last pass stays as a doubt. Changes may explain
-/// that, and so may damage. Renames do explain it for what is `moving`.
-fn confirm_or_doubt(problems: &mut Vec<Problem>, last: &[Problem], moving: &BTreeSet<String>) {
+/// that, and so may damage.
+fn confirm_or_doubt(problems: &mut Vec<Problem>, last: &[Problem]) {
     let mut doubts = problems.clone();
     confirm(problems, last);
-    let counts = last.iter().filter(|it| it.fault.is_of_a_count() && !moving.contains(&it.subject));
+    // One rename may have come before its inode was read in the last pass, and another after it in this one.
+    let doubted = BTreeSet::from_iter(last.iter().filter(|it| !it.is_damage).map(|it| &it.subject));
+    problems.iter_mut().for_each(|it| it.is_damage &= !doubted.contains(&it.subject));
+    let counts = last.iter().filter(|it| it.fault.is_of_a_count());
     let mut open = BTreeSet::from_iter(counts.map(|it| &it.subject));
     problems.iter().for_each(|it| _ = open.remove(&it.subject));
     doubts.retain(|it| it.fault.is_of_a_count() && open.remove(&it.subject));
@@ -189,7 +192,7 @@ impl Check {
 
     /// Returns false if none is needed.
     fn begin_another_pass(&mut self, mut problems: Vec<Problem>, verdict: Verdict) -> bool {
-        let Verdict { problems: mut of_links, suspects, moving, has_overflowed, .. } = verdict;
+        let Verdict { problems: mut of_links, suspects, has_overflowed, .. } = verdict;
         if self.passes_done >= 1 {
             // What has only now been read is neither sound nor proven to be damaged.
             let unread = self.standing.iter().filter(|it| !it.is_damage);
@@ -197,11 +200,11 @@ impl Check {
             let doubts =
                 problems.extract_if(.., |it| !it.is_damage || unread.contains(&it.subject));
             let doubts = Vec::from_iter(doubts.map(|it| Problem { is_damage: false, ..it }));
-            confirm_or_doubt(&mut problems, &self.standing, &BTreeSet::new());
+            confirm_or_doubt(&mut problems, &self.standing);
             problems.extend(doubts);
         }
         if self.passes_done >= 2 {
-            confirm_or_doubt(&mut of_links, &self.standing_links, &moving);
+            confirm_or_doubt(&mut of_links, &self.standing_links);
         }
         let is_needed = match self.passes_done {
             0 => !problems.is_empty() || !suspects.is_empty(),
