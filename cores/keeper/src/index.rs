@@ -29,6 +29,9 @@ pub struct Index {
     pub runs: Vec<Run>,
     /// The records just below the stamp's end.
     pub tail: Vec<Bytes>,
+    /// Each member had synced its note of this swap, so a disk with an earlier one is an older copy. From level 18 on.
+    #[serde(skip)]
+    pub noted: [u64; MEMBERS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +53,8 @@ pub struct Run {
 #[derive(Serialize, Deserialize)]
 pub enum StoredIndex {
     First(Index),
+    /// With [`Index::noted`].
+    Noted(Index, [u64; MEMBERS]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,13 +72,25 @@ impl Index {
     }
 
     pub fn open(shard: ShardId, body: &[u8]) -> Result<Index, Damaged> {
-        let StoredIndex::First(index) = unseal(&Index::key(shard), body)?;
+        let index = match unseal(&Index::key(shard), body)? {
+            StoredIndex::First(index) => index,
+            StoredIndex::Noted(index, noted) => Index { noted, ..index },
+        };
         if index.is_sound() { Ok(index) } else { Err(Damaged::Malformed) }
     }
 
     pub fn seal(&self, shard: ShardId, level: Level) -> Bytes {
         assert!(self.is_sound(), "{self:?}");
-        level.seal(&Index::key(shard), &StoredIndex::First(self.clone()))
+        let stored = match self.level_needed() {
+            needed @ Level::L18 if needed <= level => StoredIndex::Noted(self.clone(), self.noted),
+            _ => StoredIndex::First(self.clone()),
+        };
+        level.seal(&Index::key(shard), &stored)
+    }
+
+    /// To store all of it.
+    pub fn level_needed(&self) -> Level {
+        if self.members.is_some() && self.noted != [0; MEMBERS] { Level::L18 } else { Level::L17 }
     }
 
     fn is_sound(&self) -> bool {

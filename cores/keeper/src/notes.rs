@@ -376,6 +376,12 @@ impl Notes {
         self.peers.get(name).filter(|peer| !peer.is_late(now, self.late))?.known.as_ref()
     }
 
+    /// The last swap that the keeper is known to have noted in this life.
+    pub fn swaps_noted(&self, name: &KeeperName, life: Life) -> u64 {
+        let known = self.peers.get(name).and_then(|peer| peer.known.as_ref());
+        known.filter(|it| it.life == life).and_then(|it| it.noted).map_or(0, |it| it.swaps)
+    }
+
     /// Whether it has answered, and its link has not broken since.
     pub fn is_in_touch(&self, name: &KeeperName) -> bool {
         self.peers.get(name).is_some_and(|peer| peer.known.is_some())

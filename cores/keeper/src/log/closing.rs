@@ -4,6 +4,8 @@
 //! and once it is sealed no more can be committed. A member that has restarted may have an older copy of its
 //! disk, so it takes two of those, and the third too if that is in touch. The longest counts. Records beyond the committed ones may come along, which
 //! is as if their answers had been lost.
+//!
+//! If the index shows that all of those disks are older copies, nobody knows where the segment ends.
 
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
@@ -17,6 +19,8 @@ use crate::stamp::Stamp;
 pub(super) struct Closing {
     stamp: Stamp,
     members: [Member; MEMBERS],
+    /// See [`Index::noted`](crate::Index::noted).
+    noted: [u64; MEMBERS],
     answers: [Option<Answered>; MEMBERS],
     /// The records from the stamp's end on.
     pub found: Vec<Bytes>,
@@ -27,12 +31,20 @@ pub(super) struct Closing {
 struct Answered {
     has_its_life: bool,
     has_its_disk: bool,
+    has_gone_back: bool,
     end: u64,
 }
 
 impl Closing {
-    pub fn new(stamp: Stamp, members: [Member; MEMBERS]) -> Closing {
-        Closing { stamp, members, answers: [None; MEMBERS], found: Vec::new(), ask_at: Tick(0) }
+    pub fn new(stamp: Stamp, members: [Member; MEMBERS], noted: [u64; MEMBERS]) -> Closing {
+        Closing {
+            stamp,
+            members,
+            noted,
+            answers: [None; MEMBERS],
+            found: Vec::new(),
+            ask_at: Tick(0),
+        }
     }
 
     fn end(&self) -> u64 {
@@ -63,6 +75,7 @@ impl Closing {
         self.answers[number] = Some(Answered {
             has_its_life: life == member.life || is_off(Defence::OneRestartedMemberCannotClose),
             has_its_disk: reply.disk == member.disk || is_off(Defence::SegmentsNameDisks),
+            has_gone_back: reply.disk == member.disk && reply.stamp.swaps < self.noted[number],
             end: reply.end,
         });
     }
@@ -76,7 +89,9 @@ impl Closing {
             None => cx.notes.is_in_touch(&member.name),
         };
         read().any(|it| it.has_its_life)
-            || read().count() >= 2 && !self.members.iter().zip(&self.answers).any(is_awaited)
+            || read().count() >= 2
+                && read().any(|it| !it.has_gone_back)
+                && !self.members.iter().zip(&self.answers).any(is_awaited)
     }
 
     pub fn silent(&self) -> Vec<KeeperName> {

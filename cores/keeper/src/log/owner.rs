@@ -18,7 +18,7 @@ use super::members::{LeftOut, choose_members, is_much_quicker};
 use super::segment::Segment;
 use super::setup::Limits;
 use super::takeover::Inherited;
-use crate::index::{Index, KEEPERS_MAX, Run, weight};
+use crate::index::{Index, KEEPERS_MAX, Member, Run, weight};
 use crate::message::{Call, KeeperName, Life};
 use crate::notes::Seen;
 use crate::stamp::{Stamp, Writer};
@@ -313,6 +313,9 @@ impl Owner {
         let spills = self.spills(now, limits);
         index.tail.extend(self.undrained.iter().map(|(record, _)| record.clone()));
         (index.keepers, index.members) = (keepers.unwrap_or(index.keepers), members);
+        let noted = |it: &Member| cx.notes.swaps_noted(&it.name, it.life);
+        index.noted =
+            index.members.as_ref().map(|all| all.each_ref().map(noted)).unwrap_or_default();
         if spills {
             self.spill_at = now + limits.tail_time;
         }

@@ -104,7 +104,7 @@ impl fmt::Display for Wait {
             Wait::Vouching(doubt) => doubt.fmt(f),
             Wait::Closing { silent } if silent.is_empty() => write!(
                 f,
-                "too many keepers have lost their disks, so nobody knows where the log ends"
+                "too many keepers have lost their disks or have older copies of them, so nobody knows where the log ends"
             ),
             Wait::Closing { silent } => {
                 let names = Vec::from_iter(silent.iter().map(|it| &*it.0)).join(", ");

@@ -127,7 +127,8 @@ impl Takeover {
         }
         if let Some(members) = index.members.as_ref().filter(|_| !is_off(Defence::SuccessorsClose))
         {
-            let closing = closing.get_or_insert_with(|| Closing::new(index.stamp, members.clone()));
+            let closing = closing
+                .get_or_insert_with(|| Closing::new(index.stamp, members.clone(), index.noted));
             if !closing.is_done(cx) {
                 return Ok(Step::Wait(Some(closing.poll(now, cx))));
             }

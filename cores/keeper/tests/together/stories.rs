@@ -108,6 +108,36 @@ fn two_old_disks_lose_nothing_that_the_third_has_however_slow_that_is() {
     write(&mut world, successor);
 }
 
+/// The power fails with answered records on no disk but the keepers', and copies of those are put back. So many
+/// drains lie between the copies and that. Returns the successor.
+fn restore_all_disks(drains: usize) -> (World, usize) {
+    let (mut world, server) = serving(3);
+    let older = [0, 1, 2].map(|it| world.keepers[it].image.clone());
+    for _ in 0..drains {
+        write(&mut world, server);
+        world.run(2 * LIMITS.drain.as_millis() as u64);
+    }
+    world.frozen.insert(Node::Store);
+    write(&mut world, server);
+    world.servers.clear();
+    world.frozen.clear();
+    older.into_iter().enumerate().for_each(|(keeper, disk)| world.swap_disk(keeper, disk));
+    let successor = take_over(&mut world);
+    (world, successor)
+}
+
+#[test]
+fn three_old_disks_are_known_for_that_and_close_no_segment() {
+    let (world, successor) = restore_all_disks(2);
+    assert_eq!(waits(&world, successor), Some(Wait::Closing { silent: Vec::new() }));
+}
+
+/// Every byte is then as if the power had failed when the copies were made.
+#[test]
+fn three_disks_that_are_no_older_than_the_index_lose_an_answer() {
+    baton_known_bugs::expect_failure("L1701", TAKEN_BACK, || drop(restore_all_disks(0)));
+}
+
 #[test]
 fn an_answer_takes_one_round_trip_and_one_sync_even_while_the_store_stalls() {
     let (mut world, server) = serving(3);

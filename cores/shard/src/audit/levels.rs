@@ -1,5 +1,6 @@
 //! The level that it takes to read an object, going by what it holds and not by its seal.
 
+use baton_keeper::Index;
 use baton_protocol::Level;
 use baton_protocol::codec::Damaged;
 
@@ -19,7 +20,9 @@ pub fn level_needed(key: &str, object: &[u8]) -> Result<Level, Damaged> {
         }
         Some("index" | "run") => {
             let records = replicated_records(key, object)?;
-            records.iter().flat_map(|it| &it.edits).map(of_edit).chain([Level::L17]).max()
+            let index = Index::shard_of_key(key).map(|shard| Index::open(shard, object));
+            let own = index.transpose()?.map_or(Level::L17, |it| it.level_needed());
+            records.iter().flat_map(|it| &it.edits).map(of_edit).chain([own]).max()
         }
         Some("snap") if !Checkpoint::is_part(key) => {
             let State { own, outbox, .. } = &open(key, object)?;
