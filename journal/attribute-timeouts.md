@@ -41,8 +41,10 @@ So timeouts for unchanged files would win back about 75 of the 230 requests, and
 
 ## What is left
 - If the deputy cannot run either, a late thread can still start a directory's timeout after the lease. That is the pause of W22.
-- An answer with a new mode or owner must get through, and Linux takes in every answer to a `setattr`. So on 6.13 and later, a directory's `chmod`, `chown` or `utimes` keeps the gap between 1 and 2, which is one atomic increment long. We know that from reading, and have never seen it. Linux's commit "fuse: check attributes staleness on fuse_iget()" made that order.
-  A fix exists, and is not built. Before the change, an errand could have the kernel take in the old attributes with no timeout, and a marked atime would show that it has. No test could tell whether that works, since nothing can stop a thread between those two steps.
+- An answer with a new mode or owner must get through, and Linux takes in every answer to a `setattr`. So on 6.13 and later, a directory's `chmod`, `chown` or `utimes` keeps the gap between 1 and 2, which is one atomic increment long. Linux's commit "fuse: check attributes staleness on fuse_iget()" made that order.
+  We have since seen it, on Linux 7.3: two threads that kept looking at a directory saw its mtime go back once in 5,911 calls of `futimens`, and never in 9,000 more. The case is `utimes_shows_a_directorys_old_mtime_for_an_instant`. Another mount's `chmod` has the same gap, by our reading.
+  We had thought that an errand before the call could end the timeout, by having the kernel take in the old attributes with none. That fails for `touch d/f; chmod d`, which is what `tar` and `rsync` do. The kernel's copy is then stale already, and **whatever answer it takes in, the errand's too, opens the gap.** No notice ends a timeout.
+  So a stale copy's timeout can only be waited out, for up to a read lease in each such `chmod`. Or it must be ended before the copy becomes stale. That puts a system call of ours, on the mount itself, before each revocation of a directory and each first change in one, with that directory locked. Or there are no timeouts, at five times the requests. We built none of these. So this is no proof that W483 cannot be mended, but only of what a fix must do.
 
 ## Wrong guesses
 - The old case of K24 changed the mode first. The mount then has its own thread ask, which voids the late answer, so it mostly passed. It also starved its thread by an idle priority, which still gets a share. The new cases use real-time priorities.

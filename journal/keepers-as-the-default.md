@@ -86,6 +86,19 @@ An independent test cut the power of everything, and put older copies of two rin
 A successor took the longer log of the first two named disks that answered, since only one old disk had been allowed for. It now also waits for each member that it is in touch with. That costs nothing, since it has just had to hear from all of them.
 If the disks of all members that answer are old, nothing can show it: they look like disks that never got the records. The protocol lists that among its assumptions.
 
+**That was wrong, but for the newest copies.** The owner knows which notes each member has synced, and only did not write that down. From level 18 each index does, in three numbers, at no further write. A member that tells of an earlier note has provably gone back, and a successor needs one that has not. Otherwise it waits, and `baton status` says why.
+
+| Option | Verdict |
+|---|---|
+| Distrust a member whose log ends before the index does | No stored change. But after a power cut, three members that were merely slow would need an operator |
+| End a segment once a member is some swaps behind, so that the bound is implied | No stored change, but a fast store would end segments that are healthy |
+| **Store the swap that each member has noted** | Chosen. It never accuses a sound disk |
+
+Old disks still count towards the two that a closing needs, so two old disks and a sound one serve as before. The keepers' campaign, which demands that a healed log serves, passed 12,000 seeds.
+What is left is a copy of every disk from the last two drains before everything stops. No stored change can show that: the store and the disks then have exactly the bytes of a stop at the copy's moment, which must be served. The story `three_disks_that_are_no_older_than_the_index_lose_an_answer` is expected to fail.
+
+The rest of L710 has the same shape. Between two drains an owner gets no byte from the store, so it cannot tell one that has gone back. Only a request to the store for each commit could, and keepers are there to spare that.
+
 ## What cannot be made more available
 **A takeover needs all three keepers once two have restarted or are away.** Keepers 0 and 2 note an answer while keeper 1 is cut off. Then the store and disk 0 go back to just before it, and keeper 2 is away.
 Keepers 0 and 1 and the store now have the bytes of a healthy cluster whose keeper 2 has died. It does not help that keeper 1 has never restarted, since it cannot know what it has missed. So any rule that serves the second state serves the first, and takes an answer back.

@@ -26,7 +26,7 @@ None but the last was built.
 ## The argument
 No store leaves its page except by a write-back. So a file lacks no store if all of these hold.
 
-1. **No page is left.** Each drop has ended before the abort, and every fetch has failed since the death. Before Linux 6.16 a drop does not wait for a write-back that a lock's holder keeps back, so there the watchdog also passes each file's lock. It then empties the queue.
+1. **No page is left.** Each drop has ended before the abort, and every fetch has failed since the death. Before Linux 6.16 a drop does not wait for a write-back that a lock's holder keeps back, so there the watchdog also passes each file's lock. It waits there for the mount's last thread too, and then empties the queue.
 2. **The watchdog has read no write-back of the file.**
 3. **Each write-back that the mount has read is committed.** The thread that reads one counts it in shared memory, before anything else. The count falls only once the client has taken that write-back, and has nothing uncommitted or lost of the file. So one that fails or is forgotten stays counted.
 4. **No thread has died between its read and that count.** Each says that it is reading, and has the kernel copy the request's first 64 bytes to the same place. Unless those show some other request, no word is left.
@@ -39,13 +39,14 @@ The word only narrows the shard's record, so the record is still the one place t
 
 ## Wrong guesses
 - We first meant to have a thread only say that it is reading. A killed thread ends as it returns from a system call, and a reader that polls spends much of its time in `read`. By our estimate some crashes in a hundred would have left no word. So while a file could be mapped, a thread polls first, and reads by `readv`.
+- The watchdog first waited until the mount's process had gone, which only an old kernel needs. The black box waits for just that, and then runs `umount -f`. One of its 25 kills then left a whole file refused. We take it that the unmount came first, since that build left no reason. The word now says why it vouches for nothing, and the same seed had 25 sound words in 25 kills.
 - We thought of deciding before the eviction, while the hold still has its own mark. That needs no stored change, but fails for a mount that returns after a write lease.
 
 ## P1750
 Linux asks for the size with the handle before a cached read, and before a seek to the end. The first must fail for an incomplete file, so both did. The caller's stack tells them apart. A seek shows no more than `fstat` does, and the next read asks again.
 
 ## Cost
-While some file is open for reading and writing, each request costs one `poll` more. The abort of such a mount waits until its process has gone. A crash leaves a file of a few bytes in `/run/baton`.
+While some file is open for reading and writing, each request costs one `poll` more. The abort of such a mount waits until its pages have gone. A crash leaves a file of a few bytes in `/run/baton`.
 
 ## What is left
-No watchdog can vouch after `umount -f`, which aborts first, or if it is killed with the mount. A successor with another `/run` does not find the word, and a file system below level 18 cannot use it. The black box concedes W1302 only after `umount -f` and without keepers, and only for a file that was open for reading and writing while its pages were used.
+No watchdog can vouch after `umount -f`, which aborts first, or if it is killed with the mount. A successor with another `/run` does not find the word, and a file system below level 18 cannot use it. The black box concedes W1302 only without keepers, or after an `umount -f` at which the watchdog still ran, and only for a file that was open for reading and writing while its pages were used.

@@ -48,6 +48,8 @@ Librados lets `CEPH_ARGS` beat its file. There we refuse when both name monitors
 | `fsck` (W1203) | A shard that a corrupt note of its log's end has stopped proves no damage | It is damage |
 | `status` ([W109](bugs/W109-status-of-damaged-blocks.md)) | A block that nobody has read again is still damaged | A dated event |
 
+`fsck` at first still dropped, without a word, whatever looked wrong in each pass and was not where that pass had met it. A file with a wrong link count that kept being renamed was then "sound". Listing all such as unchecked would fail a sound tree whose directories keep moving (W107). But a directory's inode names its parent, so `fsck` now looks there at once, and again for as long as it has moved. A file has no such pointer, so it is listed as unchecked, as is one with no name that keeps changing.
+
 W1211 has a price: `fsck` on a farm at work will often exit with 3. We thought of passing a volume whose walk lies between its usage before and after. That hides any loss smaller than the writers' growth, which is the bug again.
 
 We also read `caps`, `credential`, `down`, `drain`, `du`, `forget`, `gc`, `pin`, `quarantine`, `snapshot`, `upgrade`, `volume`, `warm` and `where`. Each fails or says so when it lacks an answer.

@@ -79,3 +79,5 @@ The gate must therefore be shut for a file from each revocation or own write unt
 | The two cases, beside an appender that never pauses | End in 10 s | Had not ended after 160 s |
 
 In the last row a reader waited for the mount or for a page. We did not trace that, and took the change back. So this is no proof that U7 cannot be mended. It shows that any fix sends each read beside a busy writer through the gate, and that this one does not stand that.
+
+The case `sendfile_misses_bytes_that_another_mount_has_read` now shows U7: a frozen third mount holds the write up after its commit. It also bounds what a fix can be. Two kernels cannot raise their sizes at one moment, and the first that does shows the bytes to its `sendfile`. So every other kernel's gate must be shut before that, in a round of its own ahead of each commit, and stay shut until that kernel has caught up. To make only `read` wait for the catch-up would leave one `sendfile` ahead of another. We did not try again.

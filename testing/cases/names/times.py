@@ -2,7 +2,7 @@
 import glob, os, select, signal, subprocess, threading, time
 from harness import background, case, child, error_of, get, put, run
 from helpers.constants import IN_MEMORY
-from helpers.processes import wait_until
+from helpers.processes import compiled, wait_until
 from helpers.shards import directory
 from helpers.stores import refuse_log, within
 
@@ -114,6 +114,52 @@ def own_links_and_renames_set_a_files_ctime_back(c):
 def own_changes_leave_a_directorys_old_times(c):
     os.mkdir(out := c.a + "/out")
     return times_that_go_back(c, out, [lambda: os.mkdir(out + "/take"), lambda: os.rmdir(out + "/take")])
+
+
+RAISES_AND_WATCHES_MTIMES = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+enum { COUNT = 600 };
+int directories[COUNT];
+_Atomic long latest[COUNT], turn;
+
+void look(void) {
+    struct stat shown;
+    long at = turn % COUNT, before = latest[at];
+    if (fstat(directories[at], &shown)) exit(2);
+    if (shown.st_mtime < before) exit(1);
+    if (shown.st_mtime > before) latest[at] = shown.st_mtime;
+}
+
+void *watch(void *nothing) { for (;;) look(); }
+
+int main(int count, char **words) {
+    pthread_t watcher;
+    char path[4096];
+    for (int at = 0; at < COUNT; at++)
+        sprintf(path, "%s/%d", words[1], at), mkdir(path, 0755), directories[at] = open(path, O_RDONLY);
+    pthread_create(&watcher, 0, watch, 0), pthread_create(&watcher, 0, watch, 0);
+    for (; turn < atoi(words[2]); turn++) {
+        for (int times = 0; times < 12; times++) look();
+        usleep(1500), look();
+        struct timespec later[2] = {{4000000000 + turn}, {4000000000 + turn}};
+        if (futimens(directories[turn % COUNT], later)) exit(2);
+    }
+}
+"""
+
+
+@case("--servers", "1", "--mounts", "1", bug="W483", busy=True, fails="sometimes")
+def utimes_shows_a_directorys_old_mtime_for_an_instant(c):
+    """Each directory is looked at until its attributes have a timeout. About one turn in ten thousand meets the gap, so BATON_TURNS can ask for more."""
+    status = run(compiled(c, RAISES_AND_WATCHES_MTIMES), c.a, os.environ.get("BATON_TURNS", "600"), seconds=600)
+    assert status in (0, 1)
+    if status:
+        return "a directory's mtime has only been raised, and a `stat` showed it going back"
 
 
 @case(bug="W608")
