@@ -1,6 +1,6 @@
 # H25. A read through the page cache can wait as a write does
 
-It came with the fix of [L1](L1-old-stores.md), which lost data and so was worse. The needless expiry is fixed. The waits and refusals are open: a fix of them lost stores, and was undone.
+It came with the fix of [L1](L1-old-stores.md), which lost data and so was worse. The needless expiry is fixed. So is [the wait for an idle writer](#a-grant-that-lapses). The rest is open: a fix of it lost stores, and was undone.
 
 ## How it showed
 `sendfile` from a read-only descriptor waited a write lease for a dead writer, because its mount also had the file open for reading and writing. It also failed while the right to buffer could not be had,
@@ -44,7 +44,29 @@ A loss is worse than a wait, so the search is gone.
 
 A mount with loaded pages was frozen past its write lease, while a `chmod`, `rename`, `link`, `unlink`, `setxattr`, `fsync`, `fallocate` or copy waited on their files. Each call ended as soon as it woke, and none waited for the eight leases.
 
+## A grant that lapses
+Marks have changed the argument under "What is left". A mount accepts no write and lends no page before a mark is logged, so a silent one with a blank mark cannot be accepting anything. If its mark has bytes, every read must wait anyway.
+So when another mount asks for pages, the shard takes the grant from such a writer after a read lease (`end_idle_grant`). The writer keeps its hold and its locks, and does not expire.
+
+Two things relied on the right to buffer without a mark, and each would have become a loss:
+
+- **A write at the file's end stands for an append** while nobody else can write. One that was on its way through would have been sent again under the new grant, over the other mount's bytes. A batch now carries its tenure, and the mount places the write anew.
+- **A long append, a punch and a write by io_uring keep others out** for several steps. They now first ask for the right `to_keep`, which costs one commit in each tenure.
+
+Whether a grant may lapse is not logged, so after a takeover or a move it may not. That needed no new stored field, and errs towards the wait.
+
+| Option | Why not |
+|---|---|
+| The writer says when it is idle | One more message for each small file, and a gap between a flush and that message |
+| It gives the right up at each sync of a watched file | Each next write would have to revoke every reader's capability |
+| An open for reading and writing recalls the writer | It slows every live writer, and does nothing if that has died first |
+| A page that `mmap` would drop tells whether the file is mapped | It must lie below every page that is fetched, and page 0 has data that a silent writer may own |
+| Plain writers pass an idle one too | It would be as safe. But the promises allow that wait, and many tests bring an expiry about by it, so we left it for later |
+
+The stories of `idle_writers.rs` in the simulator show the lapse, and that each of the two defences is needed.
+Three cases used to kill a writer just after an unsynced write, for which a wait has been promised since marks came. They are now one, whose writer syncs first.
+
 ## Tests
-The cases `mount_that_has_only_loaded_from_a_mapping_expires` and `first_call_after_a_freeze_fails_only_if_a_store_is_lost`, and the stories of a lapsed loan in `cores/client/tests/stories/loans.rs`. The other cases of H25 are expected to fail.
+The cases `mount_that_has_only_loaded_from_a_mapping_expires` and `first_call_after_a_freeze_fails_only_if_a_store_is_lost`, and the stories of a lapsed loan in `cores/client/tests/stories/loans.rs`. The two cases on a full store are expected to fail.
 Four cases of L1 guard against the next attempt: `mapping_that_keeps_moving_keeps_its_stores`, `mapping_through_a_stacked_file_system_keeps_its_stores`, `no_mapping_hides_from_a_read_that_brings_its_page`
 and `mappings_that_are_made_beside_reads_keep_their_stores`.

@@ -1,6 +1,6 @@
 # H488: a first lookup that waits for a silent writer holds up its whole directory
 
-**Open.** Found by the short run of `baton-check`, which it failed now and then.
+H225 is the same bug. Found by the short run of `baton-check`, which it failed now and then.
 
 ## How it showed
 A mount and a server are killed, and the store is full for 8 s. On the mount that takes the dead one's place, calls that need nothing of the dead mount wait until its holds expire.
@@ -14,12 +14,26 @@ The lookup then waits with its directory locked for sharing. A change there wait
 
 We first guessed that a takeover began the dead writer's lease again. The waits ended a write lease after the kill plus about the time for which the log was refused, as documented.
 
-## What we did not do
-- **Invent attributes with no timeout.** Linux uses a new inode's owner, mode and size without asking in a few places, so this would trade a wait for a wrong answer. We did not build it.
-- **Have the shard send the stored attributes with the name, marked as old.** That looks right, and needs a new fact on the wire.
+## Fix
+The rule is that **no request for which the kernel may hold a directory's lock waits for a file's writer.** `names/locked.rs` has it.
+
+`Op::Describe` gives the inode as it was last committed. Its owner, mode, links and ACLs are right, since none of those is ever buffered. Its size is one that a lookup could have been told just before the buffered writes, and the kernel gets no timeout for it.
+
+The same rule was broken in five more places, which we found by listing every request that comes under that lock:
+
+- `link` asked for the file's attributes twice.
+- Linux checks a user's right to link another's file after it has locked the new name's directory. That request looks like a `stat`, so after an eighth of a read lease the mount looks at the caller's system call.
+- The ACL for such a check, and the checks of a sticky directory or a squashed root, asked for the whole inode.
+- A lookup that needed the owner could not do with the name alone.
+- A `create` that lost a race opened its rival's file under the lock. After half a read lease it now has the kernel start again.
+
+## Options
+- **Invent attributes with no timeout.** Linux uses a new inode's owner and mode without asking, so this would trade a wait for a wrong answer.
+- **`Describe` for every lookup.** An open file's size is corrected by each answer, and kept writes lengthen it. We left those paths as they were, so a node that the kernel has is still asked for in full for 20 ms.
+- **`Describe` only after 20 ms.** Every lookup at a slow server would have cost two requests. A first lookup now costs one, and no longer makes a live writer flush.
+
+## What is left
+A `chmod`, `write` or `truncate` that waits for a silent writer has the file's own lock. A removal of that file on the same mount waits for that lock with the directory locked (K62). A server of wire 19 or older makes lookups wait as before.
 
 ## Tests
-The case `first_lookup_of_a_silent_writers_file_keeps_its_directory_locked` is expected to fail.
-
-The judge reports such calls under this bug's name, and they fail no run (`judge/lookups.rs`). That holds only on the same mount, while its first call on the file waits for a silent writer's buffered writes, and for a path below that directory or a rename between directories. They must keep the bound of a call that waits for that writer.
-A first form of the rule took any file that the silent mount had ever opened for writing. It excused a stall of all changes, which seems to have had another cause.
+The cases of `names/silent_writers.py`. The check's judge no longer excuses such waits.

@@ -33,3 +33,13 @@ Four real mounts with 1,200 open files waited out an outage of the store. No pro
 
 ## The exact conditions in release 0.2.0
 - A hold that has moved, and that its client has not named since, does not end while any shard is away. So writers wait that long for a dead client's file, unless an operator evicts it (L60). Nor are removed files freed meanwhile.
+
+## Clients that seek their holds
+The wait came from a client that could be sent on only by the exporter. It already got in touch with every shard that it had used. From wire 20 it links to every shard that there is, once a hold has gone unconfirmed for half a write lease, and the owner answers with `Owns`.
+So the holds of such a **seeker** need no excuse after a move, and end on time.
+
+The importer has usually never heard of the holder, so the exporter names the seekers in a message beside the bundle. If that is lost, or the importer is taken over, the holds are excused as before.
+A logged flag would have covered those cases too, but they take a third fault, and it would have changed every stored hold.
+
+It costs a link to each shard for each client with an overdue hold, while the outage lasts. A mount has those from its start.
+The story that was expected to fail now passes, also if the writer dies before the move. The story of the live writer runs with clients of both wires.

@@ -16,3 +16,8 @@ The servers' notes do not change that. A successor's note has only what heartbea
 
 ## Test
 `a_takeover_needs_no_data_store`, in the simulator, is expected to fail.
+
+## With keepers
+Keepers vouch for the store, so we looked again at a start without the anchor, where a member of the open segment has not restarted.
+Keepers know nothing of the answers that were given while most of them were away, and only the anchor notices if the metadata's store then loses those. So that start would still trade a wait for a log without its end, and we did not build it.
+The wait takes two faults at once, and the bound counts the time in which a store is unreachable.

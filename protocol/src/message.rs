@@ -53,6 +53,12 @@
 //!     still stood. `Error::Expired` is also the answer to a flush that was made, and is forgotten.
 //! 19. If its callers can outlive it, buffer nothing and lend no page before an [`Op::Mark`] covers that. Ask
 //!     [`Op::Marks`] before it vouches for a file, unless it caches an inode that came without [`Fact::Incomplete`].
+//!
+//! From wire 20 on:
+//!
+//! 20. Once a hold has gone unconfirmed for half a write lease, link to every shard, and heed [`ToClient::Owns`].
+//! 21. A grant under a blank mark can lapse while its holder is silent, and a flush or a mark then gets
+//!     `Error::PastGrant`. Count on nobody else writing only after [`Op::Acquire`] with `to_keep`, or a mark of pages.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -87,6 +87,8 @@ defences! {
     MarksBecomeRecords,
     StoresAreMarked,
     InodesTellOfLosses,
+    LoansSecureTheBuffer,
+    WritesKeepToTheirTenure,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -212,6 +212,11 @@ pub enum Input {
         name: String,
         rights: Rights,
     },
+    /// Comes with each of the session's links: the version of the wire that its client speaks.
+    Speaks {
+        session: SessionId,
+        wire: u16,
+    },
     Client {
         link: LinkId,
         message: ToShard,

@@ -101,8 +101,11 @@ pub trait Host: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
-    /// Dials the gateways before any block needs them. Returns the shards that there are.
-    fn dial_early(&self) -> Vec<ShardId> {
+    /// Dials the gateways before any block needs them.
+    fn dial_early(&self) {}
+
+    /// The shards that there are.
+    fn shards(&self) -> Vec<ShardId> {
         Vec::new()
     }
 

@@ -185,7 +185,7 @@ impl Client {
     }
 
     pub(crate) async fn has_no_name(&self, id: Id) -> bool {
-        match self.peek(id).await {
+        match self.describe(id).await {
             Ok(attr) => attr.value.nlink == 0,
             Err(error) => matches!(error, Error::Refused(Refusal::Stale | Refusal::NotFound)),
         }

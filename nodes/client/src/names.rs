@@ -163,9 +163,14 @@ impl Client {
     /// The change has been made, so this must not fail, even if somebody has undone it already.
     async fn named(&self, dir: Id, name: &Name, entry: Entry, answer: Option<&Answer>) -> Created {
         let answered = answer.and_then(|answer| answer.attr(entry.id));
+        // A kernel has the directory locked, and asks again before it shows the size.
+        let ask = async || match self.has_upper_cache() {
+            true => self.describe(entry.id).await,
+            false => self.getattr(entry.id).await,
+        };
         let attr = match self.cached_attr(entry.id).or(answered.map(Leased::uncached)) {
             Some(attr) => attr,
-            None => self.getattr(entry.id).await.unwrap_or_else(|_| {
+            None => ask().await.unwrap_or_else(|_| {
                 let gone = Inode { ino: entry.ino, kind: entry.kind, ..Inode::default() };
                 Leased::uncached(Arc::new(gone))
             }),

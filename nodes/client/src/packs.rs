@@ -17,7 +17,8 @@ const REST_LEASES: u32 = 5;
 impl crate::Client {
     /// Dials every shard and gateway now, so that no first call has to. Idle links hold no lease.
     pub fn dial_early(&self) {
-        let shards = self.driver().host.dial_early();
+        self.driver().host.dial_early();
+        let shards = self.driver().host.shards();
         self.driver().with(|core| shards.into_iter().for_each(|shard| core.link_early(shard)));
     }
 }

@@ -73,7 +73,7 @@ impl Client {
             }
             _ => return Ok(()),
         };
-        let inode = async |id, if_gone: Refusal| match self.peek(id).await {
+        let inode = async |id, if_gone: Refusal| match self.describe(id).await {
             Err(Error::Refused(Refusal::Stale)) => Err(Error::from(if_gone)),
             attr => Ok(attr?.value),
         };
@@ -125,7 +125,7 @@ impl Client {
     /// Refuses a call that is [acting as](Client::acting_as) somebody who lacks this permission.
     pub async fn check_access(&self, id: Id, need: Need) -> Result<()> {
         match of_the_call() {
-            Some(who) => Ok(who.meet(need, &self.peek(id).await?.value)?),
+            Some(who) => Ok(who.meet(need, &self.describe(id).await?.value)?),
             None => Ok(()),
         }
     }

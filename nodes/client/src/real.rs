@@ -188,8 +188,11 @@ impl Host for RealHost {
         self.routes.clone().read_pack(pack, range).boxed()
     }
 
-    fn dial_early(&self) -> Vec<ShardId> {
+    fn dial_early(&self) {
         self.routes.dial_gateways();
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
         self.dialer.cluster().shards().collect()
     }
 

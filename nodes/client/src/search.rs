@@ -65,7 +65,7 @@ impl Client {
         for (home, born_there) in by_home {
             places.extend(self.names_in(home, born_there.clone()).await.unwrap_or_default());
             for file in born_there.into_iter().filter(|file| !places.contains_key(file)) {
-                match self.peek(file).await.map(|attr| attr.value.nlink) {
+                match self.describe(file).await.map(|attr| attr.value.nlink) {
                     Ok(1..) => elsewhere.insert(file),
                     Ok(0) | Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {
                         nameless.insert(file)

@@ -122,47 +122,56 @@ def pages_with_many_stores_share_their_commits(c):
         assert os.pread(theirs, size, 0) == pages[:]
 
 
-@case("--write-lease", "12s", bug="H25", fails="sometimes")
-def sendfile_beside_a_descriptor_that_could_be_mapped(c):
-    put(c.a + "/f", b"0" * PAGE)
-    os.pwrite(os.open(c.a + "/f", os.O_WRONLY), b"1", 0)
-    reader, _ = os.open(c.b + "/f", os.O_RDONLY), os.open(c.b + "/f", os.O_RDWR)
-    c.signal("mount-0", signal.SIGKILL)
-    if (took := timed(os.sendfile, os.pipe()[1], reader, 0, PAGE)) > 8:
-        return f"a sendfile from a read-only descriptor waited {took:.0f} s for a dead writer"
+def write_and_sync(path, data):
+    """The mount keeps its right to buffer, with nothing in its buffer. For a write there, any read must wait."""
+    os.pwrite(fd := os.open(path, os.O_WRONLY), data, 0), os.fsync(fd)
+    return fd
 
 
-@case("--write-lease", "120s", bug="H25", fails="sometimes")
-def every_cached_read_beside_such_a_descriptor_passes_a_dead_writer(c):
+@case("--write-lease", "120s", bug="H25")
+def every_cached_read_beside_a_descriptor_that_could_be_mapped_passes_a_dead_writer(c):
     ways = {
         "read": lambda reader, _: os.pread(reader, PAGE, 0),
         "a read-only mapping": lambda reader, _: mmap.mmap(reader, PAGE, access=mmap.ACCESS_READ)[:],
         "a private mapping": lambda _, both: mmap.mmap(both, PAGE, access=mmap.ACCESS_COPY)[:],
+        "a shared mapping": lambda _, both: mmap.mmap(both, PAGE)[:],
         "sendfile": lambda _, both: send(both),
+        "sendfile from a read-only descriptor": lambda reader, _: send(reader),
     }
-    opened = {}
+    opened, kept = {}, []
     for way in ways:
         put(f"{c.a}/{way}", b"0" * PAGE)
         opened[way] = [os.open(f"{c.b}/{way}", flags) for flags in (os.O_RDONLY, os.O_RDWR)]
-        mapped(f"{c.b}/{way}", PAGE).close()
-        os.pwrite(os.open(f"{c.a}/{way}", os.O_WRONLY), b"0", 0)
+        kept.append(mapped(f"{c.b}/{way}", PAGE))
+    for way in ways:
+        write_and_sync(f"{c.a}/{way}", b"1" * PAGE)
     c.signal("mount-0", signal.SIGKILL)
     for way, read in ways.items():
         heard, tell = os.pipe()
         child(lambda: os.write(tell, read(*opened[way])))
         if not select.select([heard], [], [], 45)[0]:
-            return f"{way} waited for a dead writer, although nothing could be stored"
-        assert os.read(heard, PAGE) == b"0" * PAGE
+            return f"{way} waited for a dead writer that had synced all its writes"
+        assert os.read(heard, PAGE) == b"1" * PAGE
 
 
-@case("--write-lease", "12s", bug="H25", fails="sometimes")
-def sendfile_beside_a_mapping_that_could_be_stored_into(c):
+@case("--write-lease", "120s", bug="H25")
+def frozen_writer_that_a_mapping_has_passed_carries_on_at_the_true_end(c):
     put(c.a + "/f", b"0" * PAGE)
-    reader, _ = os.open(c.b + "/f", os.O_RDONLY), mapped(c.b + "/f", PAGE)
-    os.pwrite(os.open(c.a + "/f", os.O_WRONLY), b"1", 0)
-    c.signal("mount-0", signal.SIGKILL)
-    if (took := timed(send, reader)) > 8:
-        return f"a sendfile from a read-only descriptor waited {took:.0f} s for a dead writer"
+    os.write(log := os.open(c.a + "/f", os.O_WRONLY | os.O_APPEND), b"a"), os.fsync(log)
+    c.signal("mount-0", signal.SIGSTOP)
+    appending, (heard, tell) = background(os.write, log, b"c"), os.pipe()
+
+    def store_and_append():
+        (pages := mapped(c.b + "/f", PAGE))[:1] = b"S"
+        pages.flush(), os.write(theirs := os.open(c.b + "/f", os.O_WRONLY | os.O_APPEND), b"b"), os.fsync(theirs)
+        os.write(tell, b"!")
+
+    child(store_and_append)
+    if not select.select([heard], [], [], 45)[0]:
+        return "a mapping waited for a frozen writer that had synced all its writes"
+    c.signal("mount-0", signal.SIGCONT), appending.join(), os.fsync(log)
+    if (data := get(c.b + "/f")) != b"S" + b"0" * (PAGE - 1) + b"abc":
+        return f"the file began with {data[:1]} and ended with {data[PAGE:]}"
 
 
 @case("--write-lease", "6s", bug="H25")

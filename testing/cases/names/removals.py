@@ -1,6 +1,6 @@
 """Linux acts on the inode that it has looked up, and directories that are removed while they are in use."""
 import os, random, signal, stat, threading, time
-from harness import background, case, child, error_of, put
+from harness import background, case, child, error_of, get, put
 from helpers.constants import SHORT_LEASE
 from helpers.outages import power_cut_after
 from helpers.processes import wait_until
@@ -176,11 +176,11 @@ def unlink_of_a_contended_name_gives_estale(c):
         return f"a plain unlink gave {failures}"
 
 
-def open_until_freed(c, make, flags):
+def open_until_freed(c, make, flags, remove=os.unlink):
     """Another mount shows when the shard has freed an inode that was removed later."""
     make(c.a + "/removed"), put(c.b + "/later", b"")
     fd, later = os.open(c.a + "/removed", flags), os.open(c.b + "/later", os.O_PATH)
-    os.unlink(c.a + "/removed"), time.sleep(2), os.unlink(c.b + "/later")
+    remove(c.a + "/removed"), time.sleep(2), os.unlink(c.a + "/later")
     assert wait_until(lambda: error_of(os.fstat, later), seconds=120)
     return fd
 
@@ -193,7 +193,19 @@ def removed_fifo_goes_stale_while_open(c):
         return f"a removed FIFO that is open gave {failed}"
 
 
-@case(*SHORT_LEASE, bug="P307", fails="sometimes")
+@case(*SHORT_LEASE, bug="P307")
 def removed_file_goes_stale_under_o_path(c):
-    if failed := error_of(os.fstat, open_until_freed(c, os.mknod, os.O_PATH)):
+    os.symlink("target", c.a + "/link"), put(c.a + "/new", b"")
+    link = os.open(c.a + "/link", os.O_PATH | os.O_NOFOLLOW)
+    os.rename(c.a + "/new", c.a + "/link")
+    fd = open_until_freed(c, lambda path: put(path, b"bytes"), os.O_PATH)
+    if failed := error_of(os.fstat, fd) or error_of(os.fstat, link):
         return f"a removed file gave {failed} through an O_PATH descriptor"
+    assert get(f"/proc/self/fd/{fd}") == b"bytes" and os.readlink("", dir_fd=link) == "target"
+
+
+@case(*SHORT_LEASE, bug="P307", fails="always")
+def file_that_another_mount_has_removed_goes_stale_under_o_path(c):
+    fd = open_until_freed(c, os.mknod, os.O_PATH, lambda _: os.unlink(c.b + "/removed"))
+    if wait_until(lambda: error_of(os.fstat, fd)):
+        return "a file that another mount had removed gave ESTALE through an O_PATH descriptor"

@@ -70,6 +70,8 @@ pub(super) struct Batch {
     /// Its commit makes up for lost bytes. A buffered write has done that when it returned.
     pub mends: bool,
     pub size_at_least: u64,
+    /// Its write is right only within this.
+    pub tenure: Option<super::Tenure>,
     pub marks: Marks,
     /// Its blocks that the store does not have yet, in ascending order.
     pub uploads: Vec<Upload>,
@@ -221,6 +223,7 @@ impl Batch {
             append: false,
             mends: standing == Standing::WrittenThrough,
             size_at_least: 0,
+            tenure: None,
             marks,
             uploads: Vec::new(),
             is_all_sent: false,

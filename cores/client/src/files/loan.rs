@@ -210,7 +210,7 @@ impl File {
         {
             if self.loan.has_given_way {
                 self.reconcile_next();
-            } else if !fetches || self.mark_pages(session) {
+            } else if (!fetches || self.mark_pages(session)) && self.secure_buffer(session) {
                 self.loan.stage = Stage::Out { since: session.turn.now };
                 if self.is_wanted_back() {
                     session.turn.wake_by(session.turn.now + least);

@@ -210,7 +210,10 @@ impl File {
         (mark, for_pages): (Mark, bool),
         answer: Answered,
     ) {
-        if mark.is_blank() {
+        if matches!(answer, Err(Error::Refused(baton_protocol::Error::PastGrant))) {
+            // It has lapsed, and whoever needs it asks anew.
+            return self.released(session, baton_protocol::Release::Write);
+        } else if mark.is_blank() {
             self.marking.logged = None;
             self.shown.ends_unless(false);
             if !answer.is_ok_and(|it| it.outcome == Outcome::Marked) {

@@ -87,6 +87,10 @@ impl Write {
         matches!(self, Write::Back(_) | Write::Merged(..))
     }
 
+    fn tenure(&self) -> Option<Tenure> {
+        if let Write::Within(.., it) | Write::Merged(.., it) = self { Some(*it) } else { None }
+    }
+
     /// How large the file must be allowed to be. An append needs its length on top of the size.
     fn end(&self) -> u64 {
         let end_of = |offset: u64, data: &Bytes| offset.saturating_add(data.len() as u64);

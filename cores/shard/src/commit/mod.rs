@@ -20,7 +20,7 @@ use crate::sessions::{RecordShares, RequestLimits, Sessions};
 use crate::state::{Edit, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
-use crate::writers::{Callbacks, Evictions, Liveness, LockQueues, Warnings};
+use crate::writers::{Callbacks, Evictions, Liveness, LockQueues, Seekers, Warnings};
 
 /// All that the shard knows of its clients besides what is logged.
 pub struct Clients {
@@ -30,6 +30,7 @@ pub struct Clients {
     pub caps: Caps,
     pub listings: Listings,
     pub liveness: Liveness,
+    pub seekers: Seekers,
     pub callbacks: Callbacks,
     pub warnings: Warnings,
     pub locks: LockQueues,
@@ -48,6 +49,7 @@ impl Clients {
             caps: Caps::new(timing),
             listings: Listings::default(),
             liveness: Liveness::default(),
+            seekers: Seekers::default(),
             callbacks: Callbacks::default(),
             locks: LockQueues::default(),
             evictions: Evictions::default(),
@@ -200,6 +202,7 @@ impl Clients {
         self.warnings.forget_old(cx);
         self.deferrals.forget_old(cx);
         self.liveness.forget_old(cx, &self.sessions);
+        self.seekers.forget_old(cx, &self.sessions);
         self.sessions.forget_departed(cx);
         self.listings.forget_old(cx.now());
         self.evictions.forget_old(cx.now());
@@ -216,6 +219,7 @@ impl Clients {
     pub fn check_invariants(&self, cx: &Context) {
         let Clients {
             warnings: _,
+            seekers: _,
             sessions,
             records: _,
             limits: _,

@@ -81,6 +81,31 @@ pub fn expire_hold(
     Ok(())
 }
 
+/// Takes the grant from a silent writer of `id` that has marked nothing, so that the `asker` can have pages as soon as
+/// it could read. The hold and its locks stay, and the writer has not expired. It can buffer nothing before it has
+/// sent a mark, and the answer to that, or to a flush, tells it.
+pub fn end_idle_grant(
+    cx: &mut Context,
+    cache: &Cache,
+    clients: &mut Clients,
+    id: Id,
+    asker: SessionId,
+) -> Result<(), Halt> {
+    let Some((writer, hold)) = cx.state.own.buffering(id) else { return Ok(()) };
+    if writer != asker
+        && hold.is_idle()
+        && clients.liveness.is_silent(cx, &clients.sessions, id, writer)
+    {
+        let (mut draft, heard) = (Draft::of(cx, cache), hold.heard);
+        draft.end(Cap::Inode(id));
+        draft.set_hold(id, writer, hold.clone().released(Release::Write));
+        clients.commit(cx, draft.seal(cx)?, writer, |_| None)?;
+        // That edit is no renewal.
+        cx.clocks_mut().holds.adjust((id, writer), |rest| rest.heard = heard);
+    }
+    Ok(())
+}
+
 /// Whether `id` has no hold, and has been an orphan for long enough that nobody can have it open.
 pub fn may_reap(cx: &Context, id: Id) -> bool {
     let own = &cx.state.own;

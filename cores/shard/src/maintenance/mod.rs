@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 
 pub use self::absence::explain_absence;
 pub use self::compaction::Compaction;
-pub use self::expiry::{expire_hold, fold_backlog, reap_orphan};
+pub use self::expiry::{end_idle_grant, expire_hold, fold_backlog, reap_orphan};
 use self::expiry::{may_reap, spare_if_open};
 pub use self::pruning::Pruning;
 use crate::commit::Clients;

@@ -334,6 +334,7 @@ impl Exporter {
             }
             resend.due = now + cx.timing().bundle_resend() * (1 << resend.sent.min(3));
             resend.sent += 1;
+            clients.seekers.tell_importer(cx, to, &whole);
             let (counts_on, exported) = match export.short() {
                 Some((cursor, short)) => (Some(*cursor), short.clone()),
                 None => (None, whole),

@@ -150,6 +150,7 @@ impl Importer {
             }
             cx.log(Edit::Import { id, exported, with_precopy: counts_on.is_some() });
             cx.hurry_log(cx.log.latest);
+            clients.seekers.stop_excusing(cx, region.root);
             if let Some(caps) = exported_caps {
                 clients.callbacks.import_watchers(cx, &caps.watchers);
                 clients.locks.import(cx, &mut clients.sessions, &caps.waiters);

@@ -70,6 +70,11 @@ pub enum Message {
     Tally(TallyMessage),
     /// Of this volume.
     Snapshot(Id, SnapshotMessage),
+    /// Goes with the bundle of `dir`: those of its holders that will find the importer by themselves. From level 18.
+    Seekers {
+        dir: Id,
+        sessions: Vec<SessionId>,
+    },
 }
 
 /// A committed move, as the exporter or its successor sends it until the importer has logged it.
@@ -119,6 +124,7 @@ impl PeerMessage {
             Message::Txn { txn_message: TxnMessage::Finished { .. }, .. } => "finished",
             Message::Txn { txn_message: TxnMessage::Stuck { .. }, .. } => "stuck",
             Message::Goodbye(_) => "goodbye",
+            Message::Seekers { .. } => "seekers",
             Message::Tally(_) => "tally",
             Message::Snapshot(_, message) => message.kind(),
         }

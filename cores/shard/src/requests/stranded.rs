@@ -91,9 +91,10 @@ impl Handler<'_> {
             Op::ReadDir { dir, after } => {
                 Cap::Name(dir, after)..=Cap::Name(dir, NameHash(u64::MAX))
             }
-            Op::GetAttr { id, .. } | Op::Stat { id, .. } | Op::Layout { id, .. } => {
-                Cap::Inode(id)..=Cap::Inode(id)
-            }
+            Op::GetAttr { id, .. }
+            | Op::Stat { id, .. }
+            | Op::Describe { id }
+            | Op::Layout { id, .. } => Cap::Inode(id)..=Cap::Inode(id),
             _ => return false,
         })
     }

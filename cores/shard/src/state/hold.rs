@@ -46,6 +46,13 @@ pub struct Hold {
     /// See [`Op::Mark`](baton_protocol::Op::Mark). It is stored in the same way.
     #[serde(skip)]
     pub mark: Option<Arc<Mark>>,
+    /// Its holder counts on the right to buffer only as far as it has marked that. It is not logged, and no move
+    /// carries it.
+    #[serde(skip)]
+    pub may_lapse: bool,
+    /// Its holder will find it wherever it has moved. That is not logged either.
+    #[serde(skip)]
+    pub is_sought: bool,
 }
 
 impl Hold {
@@ -66,6 +73,8 @@ impl Hold {
             has_moved: false,
             is_shown: false,
             mark: None,
+            may_lapse: false,
+            is_sought: false,
         }
     }
 
@@ -86,6 +95,11 @@ impl Hold {
     /// Its mark, unless that is blank.
     pub fn unstored(&self) -> Option<&Mark> {
         self.mark.as_deref().filter(|it| !it.is_blank())
+    }
+
+    /// Whether nothing would be lost or broken if its grant were taken away unasked.
+    pub fn is_idle(&self) -> bool {
+        self.may_lapse && self.buffers() && !self.may_have_unstored() && !self.is_shown
     }
 
     /// Where its write lease runs from, but for what it has inherited.

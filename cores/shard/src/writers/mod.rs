@@ -9,10 +9,12 @@ mod liveness;
 mod lock_queue;
 pub mod losses;
 pub mod marks;
+mod seekers;
 mod warnings;
 
 pub use self::callbacks::Callbacks;
 pub use self::eviction::Evictions;
 pub use self::liveness::Liveness;
 pub use self::lock_queue::{LockQueues, conflicts};
+pub use self::seekers::Seekers;
 pub use self::warnings::Warnings;

@@ -161,6 +161,7 @@ impl Names {
         let removed = self.client.remove_if(name, is_directory, &|it| attempts.admit(it)).await;
         let gone = self.unless_refused(attempts, std::slice::from_ref(&place), removed).await?;
         self.files.note_lost_name(gone.entry.id);
+        self.nameless.lost_a_name(gone.entry.id);
         self.show_other_links(changing, place.0, gone).await;
         self.caches.ledger().removed(&changing.change);
         Ok(())
@@ -188,6 +189,7 @@ impl Names {
         if let Some(gone) = self.unless_refused(attempts, &places, renamed).await? {
             self.files.note_lost_name(gone.entry.id);
             if mode != RenameMode::Exchange {
+                self.nameless.lost_a_name(gone.entry.id);
                 self.show_other_links(changing, to.0, gone).await;
             }
         }

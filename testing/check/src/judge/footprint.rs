@@ -80,10 +80,6 @@ impl Footprint {
         }
     }
 
-    pub fn of_a_rename_beside(file: File) -> Footprint {
-        Footprint { changes: vec![file.path()], renames_across: true, ..Footprint::default() }
-    }
-
     pub fn has_path(&self) -> bool {
         self.renames_across || !self.walks.is_empty() || !self.changes.is_empty()
     }

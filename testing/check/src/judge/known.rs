@@ -5,13 +5,12 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Case, Verdict, errors, locks, logs, programs, registers, timing};
+use super::{Case, Verdict, errors, logs, programs, registers, timing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum OpenBug {
     H25,
     H67,
-    H488,
     L12,
     L69,
     W4,
@@ -25,9 +24,6 @@ impl OpenBug {
                 "a read or syncfs waited, was refused or kept others waiting as a write does (D15, D31)"
             }
             OpenBug::H67 => "a read failed after a takeover while the log was refused (D31)",
-            OpenBug::H488 => {
-                "a call waited behind the first lookup of a silent writer's file (D15)"
-            }
             OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
             OpenBug::L69 => {
                 "a client with locks could not read a file with an unstored change (D31)"
@@ -43,12 +39,11 @@ pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
     use OpenBug::*;
     let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
     let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
-    for bug in [H25, H67, H488, L69, W4, W22] {
+    for bug in [H25, H67, L69, W4, W22] {
         case.condemns = Some(bug);
         let mut strict = Verdict::default();
         let checks = match bug {
             H25 => [errors::check, timing::check],
-            H488 => [locks::check, timing::check],
             W4 | W22 => [registers::check, logs::check],
             _ => [errors::check, programs::check],
         };

@@ -128,15 +128,7 @@ fn check_freedom<'h>(
         let others = held.iter().filter(|&&(from, _, stamp)| stamp != wait.stamp && from < end);
         let mut free_from = wait.begin;
         for &(from, until, _) in others.chain([&(end, end, wait.stamp)]) {
-            let free = (from > free_from).then(|| {
-                Wait::new(
-                    case,
-                    wait,
-                    free_from,
-                    from,
-                    super::lookups::hold_up(case, wait, (free_from, from)),
-                )
-            });
+            let free = (from > free_from).then(|| Wait::new(case, wait, free_from, from, false));
             if let Some(why) = free.filter(Wait::is_overdue) {
                 verdict.broken(Promise::Locks, format!("a wait for a free lock {why}"), &[wait]);
             }

@@ -15,7 +15,6 @@ mod known;
 mod latest;
 mod locks;
 mod logs;
-mod lookups;
 mod pages;
 mod programs;
 mod queues;
@@ -103,7 +102,6 @@ struct Case<'h> {
     writers: HashMap<File, BTreeSet<u32>>,
     descriptors: Descriptors,
     pages: Pages<'h>,
-    first_lookups: lookups::FirstLookups<'h>,
     snapshots: Snapshots,
     /// The open bug whose rule is not applied for now.
     condemns: Option<OpenBug>,
@@ -209,7 +207,6 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
         writers,
         descriptors,
         pages,
-        first_lookups: lookups::FirstLookups::new(history),
         snapshots: Snapshots::new(history),
         condemns: None,
     };

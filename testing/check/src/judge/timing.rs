@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::queues::{Queues, Span, steps_of};
-use super::{Case, OpenBug, Verdict, lookups, pages};
+use super::{Case, OpenBug, Verdict, pages};
 use crate::history::{Call, Client, Effect, Fault, File, NEVER, Op, Reply, SECOND, Through, Time};
 use crate::promise::Promise;
 
@@ -45,9 +45,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let end = op.end.min(killed[&op.client()]).min(last_moment).max(begin);
         let took = (end - begin).saturating_sub(2 * case.history.clock_error);
         // Too short to have waited for anybody's lease, and too many to ask about.
-        let silent = took > SECOND / 2
-            && (meets_a_silent_rival(case, op, (begin, end), waits_for)
-                || lookups::hold_up(case, op, (begin, end)));
+        let silent = took > SECOND / 2 && meets_a_silent_rival(case, op, (begin, end), waits_for);
         let steps = steps_of(op, (begin, end), case.history);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
         if op.end != NEVER && !silent {
@@ -158,7 +156,7 @@ fn may_send_elsewhere(case: &Case, client: u32, fault: &Fault) -> bool {
     }
 }
 
-pub(super) fn meets_a_silent_rival(
+fn meets_a_silent_rival(
     case: &Case,
     op: &Op,
     (from, to): Span,
@@ -205,12 +203,7 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
 
 /// Whether the call looks at a file that the rival, a mount, had written just before it fell silent, and had
 /// not committed by a sync or a `stat`. One that is cut off can go on writing for a read lease.
-pub(super) fn looks_at_buffered_writes(
-    case: &Case,
-    op: &Op,
-    rival: &Client,
-    silence: &Fault,
-) -> bool {
+fn looks_at_buffered_writes(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
     use Call::*;
     let file = match op.call {
         Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => Some(file),

@@ -494,7 +494,7 @@ fn a_reader_waits_for_a_silent_writer_only_if_that_may_have_writes_in_its_buffer
 }
 
 #[test]
-fn a_path_waits_for_a_silent_writer_only_behind_its_mounts_first_lookup_on_its_way() {
+fn no_path_waits_behind_a_lookup_of_a_silent_writers_file() {
     const BELOW: File = File::Cells(1, None);
     let beside = |[is_first, is_buffered]: [bool; 2], who, call, ends| {
         let mut story = Story::new().and(BOB, 0, Open(BELOW), Done);
@@ -508,7 +508,7 @@ fn a_path_waits_for_a_silent_writer_only_behind_its_mounts_first_lookup_on_its_w
         story.long(who, 200, ends, call, Done);
         story.under(Effect::Killed(BOB), 100, 100)
     };
-    beside([true, true], ANN, ReadAsset(1), 20_000).shows_only(OpenBug::H488);
+    beside([true, true], ANN, ReadAsset(1), 20_000).breaks(Promise::NoHang);
     beside([true, true], ANN, ReadAsset(1), 30_000).breaks(Promise::NoHang);
     beside([true, true], ANN, ReadAsset(2), 20_000).breaks(Promise::NoHang);
     beside([true, true], CAT, ReadAsset(1), 20_000).breaks(Promise::NoHang);

@@ -42,7 +42,7 @@ pub struct Opened {
     pub id: Id,
     handle: Handle,
     generation: Generation,
-    file: Rc<File>,
+    pub file: Rc<File>,
     actor: Actor,
 }
 

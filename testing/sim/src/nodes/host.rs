@@ -24,6 +24,7 @@ pub struct SimulatedHost {
     pid: Pid,
     leases: Leases,
     hedges: bool,
+    shards: Vec<ShardId>,
     rights: Rights,
     /// `None` if it has keys to the store.
     routes: Option<Arc<KeylessRoutes>>,
@@ -42,6 +43,7 @@ impl SimulatedHost {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
         let Settings { leases, hedges, .. } = cluster.settings;
         let (rights, packs) = (cluster.rights_of(number), PackReader::start(cluster, pid));
+        let shards = cluster.shards().collect();
         let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
             while let Some((shard, answer)) = wanted.next().await {
@@ -53,7 +55,17 @@ impl SimulatedHost {
                 });
             }
         });
-        Arc::new(SimulatedHost { number, pid, leases, hedges, packs, rights, routes, dials })
+        Arc::new(SimulatedHost {
+            number,
+            pid,
+            leases,
+            hedges,
+            shards,
+            packs,
+            rights,
+            routes,
+            dials,
+        })
     }
 }
 
@@ -76,6 +88,10 @@ impl Host for SimulatedHost {
 
     fn leases(&self) -> Leases {
         self.leases
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.shards.clone()
     }
 
     fn hedges_uploads(&self) -> bool {

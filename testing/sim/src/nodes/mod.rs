@@ -59,6 +59,8 @@ pub struct Settings {
     pub is_strained: bool,
     /// Late uploads and notes of a log's end are written under other names too, as on RADOS.
     pub hedges: bool,
+    /// The version of the wire that shards take the clients to speak.
+    pub wire: u16,
     /// When the cluster goes from the first level to the newest. Each server hears of it a second
     /// after the one before.
     pub upgraded_at: Duration,
@@ -88,6 +90,7 @@ impl Default for Settings {
             squashed: false,
             is_strained: false,
             hedges: false,
+            wire: baton_protocol::codec::WIRE_VERSION,
             upgraded_at: Duration::ZERO,
             level_lasts: Duration::ZERO,
             cached_facts,

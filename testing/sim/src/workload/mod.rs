@@ -46,6 +46,7 @@ fn settings(unpacks: bool) -> Settings {
     // The larger cells cross stripes, and outgrow a layout's or a listing's budget.
     let cell = dice.weighted(&[(8, 40), (3000, 4), (25_000, 1)]);
     Settings {
+        wire: baton_protocol::codec::WIRE_VERSION,
         servers: dice.weighted(&[(1, 1), (2, 4), (3, 10), (4, 2), (5, 1)]),
         keepers: 0,
         ring_bytes: [64 << 10, 256 << 10][world().seed as usize / 7 % 2],

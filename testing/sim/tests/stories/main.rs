@@ -15,6 +15,7 @@ mod gateways;
 mod guesses;
 mod hedges;
 mod hostile;
+mod idle_writers;
 mod keepers;
 mod kept;
 mod levels;

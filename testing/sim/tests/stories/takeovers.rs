@@ -363,14 +363,7 @@ fn nor_do_two_moves_in_a_row() {
 
 #[test]
 fn nor_does_a_resignation_just_after_a_takeover() {
-    resign_just_after_a_takeover(Log::Objects);
-    baton_known_bugs::allow_failure("H1625", "the read took", || {
-        resign_just_after_a_takeover(Log::Keepers)
-    });
-}
-
-fn resign_just_after_a_takeover(log: Log) {
-    tell_on(&[log], Settings::default(), async |stage| {
+    tell(async |stage| {
         let (writer, file) = stage.writer();
         file.write(0..4).await.unwrap();
         stage.cluster.kill_client(&writer);
@@ -386,8 +379,7 @@ fn resign_just_after_a_takeover(log: Log) {
             timed(file.read(0..4)).await
         };
         let (left, took) = futures::join!(leave, read);
-        assert!(took < READ_LEASE / 4 + secs(1), "the read waited for a lease: {took:?}");
-        assert!(took < READ_LEASE / 4, "the read took {took:?}");
+        assert!(took < READ_LEASE / 20, "the read took {took:?}");
         Fault::all([killed, left]).heal();
     });
 }
@@ -433,8 +425,8 @@ async fn lose_the_exporter(stage: &Stage) -> Fault {
 
 #[test]
 fn a_writer_keeps_its_writes_however_long_the_only_shard_that_it_knows_is_away() {
-    for moves_on in [false, true] {
-        tell(async move |stage| {
+    for (moves_on, wire) in [(false, 19), (true, 19), (false, 20), (true, 20)] {
+        tell_with(Settings { wire, ..Settings::default() }, async move |stage| {
             let (_writer, file) = stage.writer();
             file.write(0..4).await.and(file.sync().await).and(file.write(0..4).await).unwrap();
             let outage = lose_the_exporter(&stage).await;
@@ -480,24 +472,20 @@ fn a_dead_writers_hold_that_has_moved_ends_soon_after_the_exporter_is_back() {
 
 #[test]
 fn a_dead_writer_whose_file_has_moved_keeps_nobody_waiting_while_its_old_shard_is_away() {
-    let is_published = tell_once(0, Settings::default(), async |stage| {
-        let (writer, file) = stage.writer();
-        file.write(0..4).await.and(file.sync().await).unwrap();
-        let outage = lose_the_exporter(&stage).await;
-        stage.cluster.kill_client(&writer);
-        let (rival, file) = stage.writer();
-        let published = rival.spawn(async move |_| file.write(0..4).await.and(file.sync().await));
-        let mut published = std::pin::pin!(published);
-        let is_published = within(3 * WRITE_LEASE, &mut published).await.is_some();
-        outage.heal();
-        if !is_published {
-            published.await.unwrap().unwrap();
-        }
-        is_published
-    });
-    baton_known_bugs::expect_failure("L60", "the next writer is still waiting", || {
-        assert!(is_published, "the next writer is still waiting");
-    });
+    for dies_first in [false, true] {
+        // A level without keepers has no word for seekers.
+        tell_on(&[Log::Keepers], Settings::default(), async move |stage| {
+            let (writer, file) = stage.writer();
+            file.write(0..4).await.and(file.sync().await).unwrap();
+            dies_first.then(|| stage.cluster.kill_client(&writer));
+            let outage = lose_the_exporter(&stage).await;
+            (!dies_first).then(|| stage.cluster.kill_client(&writer));
+            let (_rival, file) = stage.writer();
+            let publish = async { file.write(0..4).await.and(file.sync().await) };
+            within(WRITE_LEASE, publish).await.expect("the next writer is still waiting").unwrap();
+            outage.heal();
+        });
+    }
 }
 
 /// `B` starts afresh, and hears only from the root's shard. So it sends the writer there for all of the shot.
