@@ -67,11 +67,7 @@ impl Files {
     /// The caller is asked unless its flags could make no difference.
     pub(super) async fn plan_piece(&self, open: &OpenFile, piece: &Piece) -> Result<Plan> {
         let cut = self.long_appends.resume(open, piece).await;
-        let plan = match open
-            .file
-            .ends_at(piece.offset)
-            .filter(|_| piece.offset > 0 && !may_be_cut(piece))
-        {
+        let plan = match open.file.ends_at(piece.offset).filter(|_| !may_be_cut(piece)) {
             Some(tenure) => Plan { place: Place::Both(tenure), may_go_on: false, cut },
             None => self.ask_for_plan(open, piece, cut).await?,
         };
