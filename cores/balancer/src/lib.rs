@@ -11,6 +11,7 @@
 //! - A whole plan is made at once and carried out a few moves at a time. The next waits until the
 //!   load has been measured afresh.
 //! - No plan is made in a launch wave.
+//! - A slow server is given nothing, and its load counts double.
 //! - What has moved is left alone for a while.
 //!
 //! The one thing that it does ahead of the load is to deal out the cold siblings of what has moved.
@@ -70,6 +71,7 @@ pub struct Balancer {
     warm: BTreeMap<ShardId, Tick>,
     /// When each last said that it was overloaded, within a [`REST`].
     overloaded: BTreeMap<ShardId, Tick>,
+    slow: BTreeSet<ShardId>,
     planned: VecDeque<Move>,
     in_flight: Vec<(Tick, Move)>,
     /// No plan before this.
@@ -94,6 +96,11 @@ impl Balancer {
     /// A server that is short of processors serves few requests and uses little of one, and yet is full.
     pub fn hear_of_overload(&mut self, now: Tick, server: ShardId) {
         self.overloaded.insert(server, now);
+    }
+
+    /// The servers that get far less of their processors than most, from now on.
+    pub fn set_slow(&mut self, servers: BTreeSet<ShardId>) {
+        self.slow = servers;
     }
 
     /// The directories whose subdirectories it would like to [be told](Balancer::listed) now.
@@ -128,7 +135,8 @@ impl Balancer {
         owners.extend(self.in_flight.iter().map(|(_, wish)| (wish.dir, wish.to)));
 
         let heat = std::mem::take(&mut self.heat);
-        let mut picture = Picture::new(&heat, rules, owners, fresh(&self.reports, now));
+        let mut picture =
+            Picture::new(&heat, rules, owners, self.slow.clone(), fresh(&self.reports, now));
         picture.avoid(self.overloaded.keys().copied());
         self.watch_strain(now, rules, &picture);
         let (before, most) = (self.in_flight.len(), IN_FLIGHT_MAX.max(picture.importers().count()));
@@ -189,7 +197,8 @@ impl Balancer {
         let mut servers = BTreeMap::<ShardId, (f64, f64)>::new();
         for report in fresh(&self.reports, now) {
             let (load, utilisation) = servers.entry(report.server).or_default();
-            *load += report.loads.iter().map(|(_, rate)| rate).sum::<f64>();
+            let requests: f64 = report.loads.iter().map(|(_, rate)| rate).sum();
+            *load += requests * picture.weight(report.server);
             *utilisation = utilisation.max(report.utilisation);
         }
         let busy = rules.busy();

@@ -19,6 +19,8 @@ const GAP_SHARE_MAX: f64 = 0.6;
 const WORTHWHILE: f64 = 0.03;
 /// Requests a second below which a directory is taken to have no clients that a move would disturb.
 const UNUSED: f64 = 10.0;
+/// A request takes a slow server about so many times as long.
+const SLOWNESS: f64 = 2.0;
 
 pub struct Picture<'a> {
     heat: &'a Heat,
@@ -26,8 +28,9 @@ pub struct Picture<'a> {
     owners: BTreeMap<Id, ShardId>,
     /// The server of each shard that has reported lately.
     hosts: BTreeMap<ShardId, ShardId>,
-    /// By server.
+    /// By server, in requests a second that would keep most servers as busy.
     loads: BTreeMap<ShardId, f64>,
+    slow: BTreeSet<ShardId>,
     avoided: BTreeSet<ShardId>,
 }
 
@@ -36,11 +39,12 @@ impl<'a> Picture<'a> {
         heat: &'a Heat,
         rules: &'a Rules,
         owners: BTreeMap<Id, ShardId>,
+        slow: BTreeSet<ShardId>,
         fresh: impl Iterator<Item = &'r Report>,
     ) -> Picture<'a> {
         let hosts = fresh.map(|report| (report.shard, report.server)).collect();
-        let (loads, avoided) = Default::default();
-        let mut picture = Picture { heat, rules, owners, hosts, loads, avoided };
+        let (loads, avoided) = (BTreeMap::new(), slow.clone());
+        let mut picture = Picture { heat, rules, owners, hosts, loads, slow, avoided };
         picture.weigh();
         picture
     }
@@ -54,12 +58,19 @@ impl<'a> Picture<'a> {
         self.loads.get(&server).copied().unwrap_or(0.0)
     }
 
+    /// What one of its requests adds to its load.
+    pub fn weight(&self, server: ShardId) -> f64 {
+        if self.slow.contains(&server) { SLOWNESS } else { 1.0 }
+    }
+
+    /// What each importer that is not slow would have, if those shared it all.
     pub fn mean(&self) -> f64 {
-        self.loads.values().sum::<f64>() / self.importers().count().max(1) as f64
+        let requests = self.loads.iter().map(|(server, load)| load / self.weight(*server));
+        requests.sum::<f64>() / self.fast_importers().count().max(1) as f64
     }
 
     pub fn is_anyone_starved(&self) -> bool {
-        self.importers().any(|server| self.load(server) < STARVED * self.mean())
+        self.fast_importers().any(|server| self.load(server) < STARVED * self.mean())
     }
 
     /// The next move that a pin or a drain calls for.
@@ -78,7 +89,7 @@ impl<'a> Picture<'a> {
 
     /// The one subtree that best evens out `server` and the idlest, if any is worth moving.
     pub fn relieve(&self, server: ShardId, may_move: impl Fn(Id) -> bool) -> Option<Move> {
-        let to = self.idlest()?;
+        let to = self.idlest().filter(|to| !self.slow.contains(to))?;
         let (exporter, importer, mean) = (self.load(server), self.load(to), self.mean());
         if exporter <= mean * if importer < STARVED * mean { 1.0 } else { GOAL } {
             return None;
@@ -90,6 +101,7 @@ impl<'a> Picture<'a> {
         let (dir, load) = candidates
             .filter(|&(dir, load)| sizes.contains(&load) && may_move(dir) && !self.is_tied(dir))
             .min_by(|a, b| (a.1 - ideal).abs().total_cmp(&(b.1 - ideal).abs()))?;
+        let exporter = exporter / self.weight(server);
         let reason = Reason::Imbalance { dir: load, exporter, importer, mean };
         Some(Move { dir, from: self.owner(dir)?, to, reason })
     }
@@ -97,7 +109,7 @@ impl<'a> Picture<'a> {
     /// The importers that are not busy with more than their share already.
     pub fn takers(&self) -> impl Iterator<Item = ShardId> {
         let most = self.rules.busy().max(crate::GROSS * self.mean());
-        self.importers().filter(move |&server| self.load(server) < most)
+        self.fast_importers().filter(move |&server| self.load(server) < most)
     }
 
     pub fn subtrees(&self) -> usize {
@@ -120,10 +132,11 @@ impl<'a> Picture<'a> {
     }
 
     fn weigh(&mut self) {
-        let mut loads = BTreeMap::new();
+        let mut loads = BTreeMap::<ShardId, f64>::new();
         for (dir, rate) in self.heat.iter() {
             self.server(dir).into_iter().for_each(|at| *loads.entry(at).or_default() += rate);
         }
+        loads.iter_mut().for_each(|(server, load)| *load *= self.weight(*server));
         self.loads = loads;
     }
 
@@ -131,6 +144,10 @@ impl<'a> Picture<'a> {
     pub fn importers(&self) -> impl Iterator<Item = ShardId> {
         let at_home = self.hosts.iter().filter(|(shard, server)| shard == server);
         at_home.map(|(&shard, _)| shard).filter(|shard| !self.rules.drained.contains(shard))
+    }
+
+    fn fast_importers(&self) -> impl Iterator<Item = ShardId> {
+        self.importers().filter(|server| !self.slow.contains(server))
     }
 
     /// Among the idle, the one with the fewest subtrees.

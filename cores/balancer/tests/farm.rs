@@ -310,3 +310,18 @@ fn siblings_in_light_use_stay_even_when_caches_come_to_answer_for_them() {
     farm.run(60);
     assert!(packages.iter().all(|package| !farm.owners.contains_key(package)));
 }
+
+#[test]
+fn a_slow_server_gives_up_even_its_only_hot_directory_and_is_given_nothing() {
+    let mut farm = Farm::of(4, 1);
+    farm.balancer.set_slow([ShardId(1)].into());
+    farm.owners.insert(shot(0), ShardId(1));
+    farm.demand.insert(shot(0), 4000.0);
+    assert_eq!(farm.run(60).len(), 1);
+    assert_ne!(farm.owner(shot(0)), 1);
+
+    (1..12).for_each(|number| farm.heat(shot(number), 8000.0));
+    let moves = farm.run(120);
+    assert!((0..4).all(|server| (farm.load(server) > 0.0) == (server != 1)), "{moves:?}");
+    assert_eq!(farm.run(300), []);
+}

@@ -68,6 +68,10 @@ impl Heartbeat {
     pub fn runs(&self) -> &BTreeMap<ShardId, Run> {
         &self.runs
     }
+
+    pub(crate) fn knows_of(&self, shard: ShardId, term: u64) -> bool {
+        self.hosts.iter().all(|(it, host)| *it != shard || host.term >= term)
+    }
 }
 
 /// What a server keeps rewriting in the store whenever anything seems amiss. While it changes, that
@@ -108,6 +112,10 @@ pub enum Input {
     },
     /// Whether too few keepers vouch to this server for it to start a shard.
     LacksKeepers(bool),
+    /// The servers that get far less of their processors than most, from now on.
+    Slow(BTreeSet<ShardId>),
+    /// That server has just said that crowds wait at it.
+    Overloaded(ShardId),
     /// This server is about to stop. It resigns its shards, and takes no more.
     Leave,
     /// A shard has stopped by itself. Not needed after an [`Effect::Stop`].

@@ -17,6 +17,7 @@
 //! A server that keeps failing would stop a shard for good if it got it each time, since every
 //! successor first waits out a read lease. So one that has just started or woken, or does not run
 //! its own shard, comes last for any shard, and no host resigns for one that is new or flapping.
+//! A slow server comes after the other steady ones, and leaves its own shard with a faster host.
 //!
 //! ```text
 //! let mut monitor = FailoverMonitor::new(config);
@@ -63,6 +64,9 @@ const CONVALESCENCE: u32 = 5;
 /// If the store keeps a successor waiting as well, the trouble may be with the shard's objects,
 /// and passing it round would only slow its return.
 const SUCCESSOR_OUTAGE: Duration = Duration::from_secs(5);
+/// An overloaded host that somebody still hears keeps its shards for so much longer. A successor would have the
+/// same crowd, and all of its handshakes too.
+const STRUGGLE: Duration = Duration::from_secs(3);
 /// Someone must restore a damaged object, and trying sooner would only fill the log.
 const DAMAGED_RETRY: Duration = Duration::from_secs(10);
 
@@ -83,6 +87,7 @@ pub struct FailoverMonitor {
     /// A shard that it started meanwhile would only wait.
     lacks_keepers_since: Option<Tick>,
     trial: Trial,
+    slow: BTreeSet<ShardId>,
     shards: BTreeMap<ShardId, Ward>,
     runs: BTreeMap<ShardId, Run>,
     resigning: BTreeSet<ShardId>,
@@ -128,6 +133,7 @@ impl FailoverMonitor {
             fit_since: None,
             lacks_keepers_since: None,
             trial: Trial::default(),
+            slow: BTreeSet::new(),
             shards: BTreeMap::new(),
             runs: BTreeMap::new(),
             resigning: BTreeSet::new(),
@@ -245,6 +251,8 @@ impl FailoverMonitor {
             Input::LacksKeepers(lacks) => {
                 self.lacks_keepers_since = lacks.then(|| self.lacks_keepers_since.unwrap_or(now));
             }
+            Input::Slow(servers) => self.slow = servers,
+            Input::Overloaded(server) => self.peers.hear_of_overload(now, server),
             Input::Leave => (self.is_leaving, self.next_round) = (true, now),
             Input::Stopped { shard, damaged } => {
                 self.next_round = now;
@@ -430,7 +438,11 @@ impl FailoverMonitor {
             };
             let may_be_busy = matches!(reason, Reason::HostSilent | Reason::HostWithoutStore)
                 && !self.peers.has_refused(ward.host.server);
-            let wait = wait + self.stalls.lenience(now) * u32::from(may_be_busy);
+            let is_struggling =
+                reason == Reason::HostSilent && self.peers.is_struggling(now, ward.host.server);
+            let wait = wait
+                + self.stalls.lenience(now) * u32::from(may_be_busy)
+                + STRUGGLE * u32::from(is_struggling);
             if now >= since + wait && now >= ward.not_before && !ward.reading_claim {
                 ward.reading_claim = true;
                 out.push(Effect::ReadClaim(shard));
@@ -516,6 +528,8 @@ impl FailoverMonitor {
                 self.store_heartbeats.is_still(ward.host.server).then_some(Reason::HostWithoutStore)
             }
             Some(host) => match host.runs.get(&shard) {
+                // A heartbeat that has been held up may be from before its sender took the shard.
+                None if !host.knows_of(shard, ward.host.term) => return None,
                 None => Some(Reason::Abandoned),
                 Some(run) => self.lacks_store(ward, host, run).then_some(Reason::HostWithoutStore),
             },
@@ -531,6 +545,7 @@ impl FailoverMonitor {
                     && now - ward.since >= self.config.leases.read + SETTLE);
         match shard {
             _ if !settled => None,
+            _ if self.slow.contains(&me) && !self.slow.contains(&ward.host.server) => None,
             _ if shard == me => self.trial.is_passed(self.fit_since?).then_some(Reason::Own),
             _ => self.should_relieve(shard, ward.host.server).then_some(Reason::HostCrowded),
         }
@@ -573,6 +588,7 @@ impl FailoverMonitor {
             is_unfit: it.store_outage >= OUTAGE || it.is_leaving,
             is_unproven: it.is_new,
             is_home: it.runs.contains_key(&id),
+            is_slow: self.slow.contains(&id),
             runs: it.runs.len(),
         };
         let me = self.config.me;

@@ -17,6 +17,8 @@ const CONTESTED: Duration = Duration::from_secs(1);
 /// A server that has twice in a row been lost within this time of its return is flapping, until it has
 /// stayed for as long.
 pub const PROBATION: Duration = Duration::from_secs(6);
+/// A crowd fills a server's links, so that its word of that comes seldom.
+const OVERLOAD_BELIEVED: Duration = Duration::from_secs(5);
 
 pub struct Peers {
     me: ShardId,
@@ -39,6 +41,7 @@ struct Peer {
     relapses: u32,
     /// Its port has refused us since it was last heard.
     has_refused: bool,
+    overloaded_until: Tick,
     heartbeat: Heartbeat,
 }
 
@@ -93,6 +96,21 @@ impl Peers {
 
     pub fn has_refused(&self, server: ShardId) -> bool {
         self.peers.get(&server).is_some_and(|peer| peer.has_refused)
+    }
+
+    pub fn hear_of_overload(&mut self, now: Tick, server: ShardId) {
+        if let Some(peer) = self.peers.get_mut(&server) {
+            peer.overloaded_until = now + OVERLOAD_BELIEVED;
+        }
+    }
+
+    /// Whether it has lately been overloaded, and its heartbeats still get through to anybody in this camp.
+    pub fn is_struggling(&self, now: Tick, server: ShardId) -> bool {
+        self.peers.get(&server).is_some_and(|peer| {
+            let is_heard = now < peer.heard_until
+                || self.allies(now).any(|(_, ally)| ally.hears.contains(&server));
+            now < peer.overloaded_until && !peer.has_refused && is_heard
+        })
     }
 
     pub fn heard(&self, now: Tick) -> BTreeSet<ShardId> {

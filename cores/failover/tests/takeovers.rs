@@ -1,6 +1,6 @@
 //! Failover monitors on a pretend network and store, with shards that only claim and stall.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Run, StoreHeartbeat};
@@ -35,6 +35,10 @@ struct Farm {
     /// The keepers vouch to none of these servers, so on them the terms that are `unvouched` do not serve.
     lack_keepers: BTreeSet<u16>,
     unvouched: BTreeSet<(ShardId, u64)>,
+    /// Heartbeats to this server take so long.
+    lagging: Option<(u16, Duration)>,
+    /// Each with when it arrives.
+    late: VecDeque<(Tick, Input)>,
     takeovers: u32,
     resignations: u32,
 }
@@ -94,6 +98,11 @@ impl Farm {
         let Some(server) = self.servers.get_mut(&id).filter(|server| !server.paused) else {
             return;
         };
+        if self.lagging.is_some_and(|(it, _)| it == id) {
+            while let Some((_, input)) = self.late.pop_front_if(|(at, _)| *at <= now) {
+                server.inbox.push(input);
+            }
+        }
         let stalled_for = server.stalled.map_or(Duration::ZERO, |since| now - since);
         let lacks_keepers = self.lack_keepers.contains(&id);
         server.inbox.push(Input::LacksKeepers(lacks_keepers));
@@ -134,7 +143,10 @@ impl Farm {
                         true => (to, Input::Heartbeat { from, heartbeat }),
                         false => (id, Input::Refused(ShardId(to))),
                     };
-                    self.servers.get_mut(&receiver).unwrap().inbox.push(input);
+                    match self.lagging.filter(|(it, _)| *it == receiver) {
+                        Some((_, lag)) => self.late.push_back((self.now + lag, input)),
+                        None => self.servers.get_mut(&receiver).unwrap().inbox.push(input),
+                    }
                 }
             }
             Effect::Resign(shard) => {
@@ -617,4 +629,67 @@ fn a_shard_that_waits_for_keepers_goes_to_a_server_that_reaches_them_and_stays()
     farm.unvouched.insert((ShardId(1), farm.claims[&ShardId(1)].term));
     farm.run(30.0);
     assert!(!farm.hosts().contains(&1) && farm.takeovers == 1, "{:?}", farm.hosts());
+}
+
+impl Farm {
+    fn tell_all(&mut self, input: Input) {
+        self.servers.values_mut().for_each(|server| server.inbox.push(input.clone()));
+    }
+
+    fn slow_down(&mut self, servers: &[u16]) {
+        self.tell_all(Input::Slow(servers.iter().copied().map(ShardId).collect()));
+    }
+}
+
+#[test]
+fn a_slow_server_takes_no_shard_that_a_fast_one_can_and_leaves_its_own_there_until_it_recovers() {
+    let mut farm = Farm::of(5);
+    farm.slow_down(&[0, 1]);
+    farm.run(10.0);
+    farm.pause(0, true);
+    farm.run(1.0);
+    assert_eq!(farm.hosts(), [2, 1, 2, 3, 4]);
+    farm.pause(0, false);
+    farm.run(60.0);
+    assert_eq!(farm.takeovers, 1);
+    farm.slow_down(&[1]);
+    farm.run(1.0);
+    assert_eq!(farm.hosts(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_slow_server_takes_a_shard_that_no_fast_one_can() {
+    let mut farm = Farm::of(2);
+    farm.slow_down(&[1]);
+    farm.kill(0);
+    farm.run(3.0);
+    assert_eq!(farm.hosts(), [1, 1]);
+}
+
+/// Its links are full, so the heartbeats that reach it are seconds old, and the store tells it of its successor.
+#[test]
+fn a_deposed_host_does_not_take_its_shard_back_on_a_heartbeat_from_before_the_takeover() {
+    let mut farm = Farm::of(5);
+    farm.lagging = Some((0, Duration::from_millis(2500)));
+    farm.cut.extend((1..5).map(|to| (0, to)));
+    farm.run(4.0);
+    assert_eq!((farm.hosts()[0], farm.takeovers), (1, 1));
+}
+
+#[test]
+fn an_overloaded_host_is_borne_with_for_a_while_but_only_if_somebody_hears_it() {
+    let seconds_until_taken = |is_overloaded, unheard_by: &[u16]| {
+        let mut farm = Farm::of(5);
+        if is_overloaded {
+            farm.tell_all(Input::Overloaded(ShardId(0)));
+        }
+        farm.separate(&[0], unheard_by);
+        (1..10).find(|_| {
+            farm.run(1.0);
+            farm.takeovers > 0
+        })
+    };
+    assert_eq!(seconds_until_taken(false, &[1, 2, 3]), Some(1));
+    assert_eq!(seconds_until_taken(true, &[1, 2, 3]), Some(4));
+    assert_eq!(seconds_until_taken(true, &[1, 2, 3, 4]), Some(1));
 }

@@ -63,6 +63,7 @@ pub async fn run(
                             for server in node.dialer.overloaded_servers() {
                                 balancer.hear_of_overload(clock::tick(), server);
                             }
+                            balancer.set_slow(node.speeds.slow(clock::tick()));
                             let rules = rules(&node.roster.borrow().orders);
                             for wish in balancer.decide(clock::tick(), &rules) {
                                 tell_host_of(wish.from, News::Move(wish));

@@ -34,6 +34,7 @@ pub struct Node {
     /// Too few keepers have answered it lately for a shard to start here.
     pub lacks_keepers: Arc<AtomicBool>,
     pub overload: Arc<crate::overload::Overload>,
+    pub speeds: crate::speed::Speeds,
     pub main: tokio::runtime::Handle,
     pub admission: Arc<Admission>,
     /// Also holds this server's view of the cluster.

@@ -274,7 +274,12 @@ impl Workload for Rate {
             {
                 break;
             }
-            operator.trade(run, [turn, turn + random.random_range(1..PARTS)].map(part)).await;
+            let parts = [turn, turn + random.random_range(1..PARTS)].map(part);
+            // Two that left one server together would leave it idle for the rest of the fill.
+            let places = try_join_all(parts.iter().map(|it| operator.place_of(it))).await;
+            if places.is_ok_and(|it| it[0] != it[1]) {
+                operator.trade(run, parts).await;
+            }
         }
     }
 

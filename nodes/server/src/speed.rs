@@ -1,0 +1,148 @@
+//! Which servers are slow, because the hosts of their virtual machines take the processors away.
+//!
+//! Such a server looks idle, since stolen time counts as nobody's work. So each one tells the others what share of
+//! the time that its machine wants it really gets. That only steers work to the others, and decides no answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_failover::Input;
+use baton_net::clock;
+use baton_protocol::{ShardId, Tick};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::news::News;
+use crate::node::Node;
+use crate::peers::{Gossip, Peers};
+
+const EVERY: Duration = Duration::from_secs(1);
+/// What is left of the earlier seconds after each new one. A host stays busy for tens of seconds.
+const MEMORY: f64 = 0.85;
+/// A server's first seconds say too little.
+const UNTOLD_SECONDS: u32 = 5;
+/// A slow server's word gets through seldom.
+const BELIEVED: Duration = Duration::from_secs(20);
+/// A server turns slow below the first share of the median speed, and stays so up to the second.
+const SLOW: [f64; 2] = [0.6, 0.75];
+
+#[derive(Default)]
+pub struct Speeds(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// In percent, each with when it was heard.
+    speeds: BTreeMap<ShardId, (u8, Tick)>,
+    slow: BTreeSet<ShardId>,
+}
+
+impl Speeds {
+    pub fn hear(&self, now: Tick, server: ShardId, percent: u8) {
+        self.0.lock().speeds.insert(server, (percent, now));
+    }
+
+    /// Fewer than half of the servers, or one of two.
+    pub fn slow(&self, now: Tick) -> BTreeSet<ShardId> {
+        let Known { speeds, slow } = &mut *self.0.lock();
+        speeds.retain(|_, (_, at)| now - *at < BELIEVED);
+        let mut sorted = Vec::from_iter(speeds.values().map(|(percent, _)| *percent));
+        sorted.sort_unstable();
+        let median = f64::from(sorted.get(sorted.len() / 2).copied().unwrap_or(0));
+        let limit = |server| median * SLOW[usize::from(slow.contains(server))];
+        let below = speeds.iter().filter(|(server, (it, _))| f64::from(*it) < limit(*server));
+        *slow = below.map(|(server, _)| *server).collect();
+        slow.clone()
+    }
+}
+
+/// The time of all processors, in the kernel's ticks.
+#[derive(Clone, Copy, Default)]
+struct Times {
+    worked: f64,
+    stolen: f64,
+}
+
+impl Times {
+    fn parse(stat: &str) -> Option<Times> {
+        let ticks = stat.lines().next()?.split_whitespace().skip(1).map(|it| it.parse().ok());
+        let ticks: Vec<f64> = ticks.collect::<Option<_>>()?;
+        let &[user, nice, system, _, _, irq, softirq, stolen] = ticks.first_chunk()?;
+        Some(Times { worked: user + nice + system + irq + softirq, stolen })
+    }
+}
+
+#[derive(Default)]
+struct Gauge {
+    last: Option<Times>,
+    /// Each second counts for less as it ages.
+    lately: Times,
+    seconds: u32,
+}
+
+impl Gauge {
+    /// Returns the speed in percent, once it is known.
+    fn read(&mut self, total: Times) -> Option<u8> {
+        let last = self.last.replace(total)?;
+        let worked = self.lately.worked * MEMORY + (total.worked - last.worked).max(0.0);
+        let stolen = self.lately.stolen * MEMORY + (total.stolen - last.stolen).max(0.0);
+        (self.lately, self.seconds) = (Times { worked, stolen }, self.seconds.saturating_add(1));
+        // On an idle machine, a few ticks either way mean nothing.
+        let percent = 100.0 * (worked + 50.0) / (worked + 50.0 + stolen);
+        (self.seconds > UNTOLD_SECONDS).then_some(percent.round() as u8)
+    }
+}
+
+pub async fn run(node: Arc<Node>, peers: Arc<Peers>, monitor: mpsc::Sender<News>) {
+    let (from, mut gauge, mut was_slow) = (node.me.shard, Gauge::default(), false);
+    loop {
+        tokio::time::sleep(EVERY).await;
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let percent = Times::parse(&stat).and_then(|total| gauge.read(total));
+        if let Some(percent) = percent {
+            node.speeds.hear(clock::tick(), from, percent);
+            peers.tell_all(&Gossip::Speed { from, percent });
+        }
+        let slow = node.speeds.slow(clock::tick());
+        match (std::mem::replace(&mut was_slow, slow.contains(&from)), was_slow) {
+            (false, true) => tracing::warn!(
+                percent,
+                "this machine gets little of the processor time that it wants, so work will go to others"
+            ),
+            (true, false) => tracing::info!(percent, "this machine is no longer slow"),
+            _ => {}
+        }
+        drop(monitor.try_send(News::Input(Input::Slow(slow))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_speed_is_what_is_worked_of_what_is_wanted_lately_however_idle_the_machine_is() {
+        let mut gauge = Gauge::default();
+        let readings = Vec::from_iter((0..60).map(|second| {
+            let (work, idle, stolen) = (50 * second, 9000 * second, 300 * second.min(30));
+            let stat = format!("cpu  {work} 0 {work} {idle} {idle} 0 0 {stolen} 0 0\ncpu0 1 2");
+            gauge.read(Times::parse(&stat).unwrap())
+        }));
+        assert_eq!([5, 30, 59].map(|it| readings[it]), [None, Some(26), Some(98)]);
+        assert!(Times::parse("cpu 1 2 3").is_none());
+    }
+
+    #[test]
+    fn a_server_is_slow_only_beside_the_others_and_until_it_has_clearly_recovered() {
+        let (speeds, now) = (Speeds::default(), Tick(1));
+        let slow = |percents: [u8; 3]| {
+            (0..).zip(percents).for_each(|(id, it)| speeds.hear(now, ShardId(id), it));
+            Vec::from_iter(speeds.slow(now).into_iter().map(|it| it.0))
+        };
+        assert!(slow([20, 22, 25]).is_empty() && slow([50, 80, 90]).is_empty());
+        assert_eq!([slow([40, 80, 90]), slow([50, 80, 90])], [[0], [0]]);
+        assert!(slow([65, 80, 90]).is_empty());
+        assert_eq!(slow([90, 80, 20]), [2]);
+        assert!(speeds.slow(now + BELIEVED).is_empty());
+    }
+}
