@@ -6,6 +6,7 @@ mod packing;
 mod page;
 mod past;
 mod sections;
+mod unpacked;
 
 use baton_protocol::codec::{Damaged, unseal};
 use serde::de::DeserializeOwned;
@@ -17,6 +18,7 @@ pub use self::past::{PastCuts, Relic, Stamp};
 #[cfg(test)]
 pub use self::sections::SectionHeader;
 pub use self::sections::{StoredPage, cost_of};
+pub use self::unpacked::UnpackedHead;
 
 /// A good seal shows only that some server wrote the object. If a bug made it absurd, the shard
 /// must call it damaged: a panic would take down each server that tried the shard, one by one.

@@ -115,6 +115,13 @@ impl StoredPage {
         Ok(parts.flat_map(|part| part.from(Key::default())))
     }
 
+    /// Unpacks it all now, unless its entries cost more than `most`. Damage shows when it is searched.
+    pub fn unpack_within(&self, most: usize) {
+        if self.sections.iter().map(|it| it.header.cost).sum::<usize>() <= most {
+            (0..self.sections.len()).for_each(|at| _ = self.section(at));
+        }
+    }
+
     fn end_of(&self, at: usize) -> Key {
         self.sections.get(at + 1).map_or(Key::END, |next| next.header.least)
     }
