@@ -2,8 +2,7 @@
 //!
 //! Large messages, which are the parts of a move, have a connection of their own. So a transaction
 //! or an announcement never waits behind one. The offer opens that connection, or else the bundle would have to,
-//! behind the handshakes of all the clients that have just been told of the move. Both of its ends are worked on
-//! other threads than the shards', where each part of a bundle would wait for a turn that those clients fill.
+//! behind the handshakes of all the clients that have just been told of the move.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,9 +11,7 @@ use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::{ShardId, codec};
 use baton_shard::{Input, PeerMessage};
-use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::JoinSet;
 
 use super::Command;
 use crate::node::Node;
@@ -33,26 +30,21 @@ const REDIAL: Duration = Duration::from_millis(20);
 pub struct Outbox {
     small: Queue<PeerMessage>,
     bulk: Queue<PeerMessage>,
-    /// They end with the shard.
-    _speakers: JoinSet<()>,
 }
 
 impl Outbox {
     pub fn new(node: &Arc<Node>, from: ShardId, to: ShardId) -> Outbox {
-        let mut speakers = JoinSet::new();
-        let mut queue = |bytes_max, threads: &Handle| {
+        let [small, bulk] = [QUEUED_BYTES_MAX, QUEUED_BULK_BYTES_MAX].map(|bytes_max| {
             let (queue, queued) = Queue::new(bytes_max);
-            speakers.spawn_on(speak(node.clone(), (from, to), queued), threads);
+            tokio::spawn(speak(node.clone(), (from, to), queued));
             queue
-        };
-        let small = queue(QUEUED_BYTES_MAX, &Handle::current());
-        let bulk = queue(QUEUED_BULK_BYTES_MAX, &node.main);
-        Outbox { small, bulk, _speakers: speakers }
+        });
+        Outbox { small, bulk }
     }
 
     pub fn send(&mut self, message: PeerMessage) {
         let (bytes, bundle) = (codec::encoded_len(&message), message.bundle_number());
-        let is_bulk = bytes > BATCH_BYTES || message.is_offer() || bundle.is_some();
+        let is_bulk = bytes > BATCH_BYTES || message.is_offer();
         let queue = if is_bulk { &mut self.bulk } else { &mut self.small };
         queue.push(message, bytes, bundle);
     }
@@ -130,34 +122,12 @@ pub async fn listen(
     connection: Connection,
     from: ShardId,
     shard: mpsc::Sender<Command>,
-    other_threads: Handle,
 ) -> Result<(), Error> {
     let mut connection = connection.limit(MESSAGE_MAX);
-    pass_on(&mut connection, from, &shard, PeerMessage::is_offer).await?;
-    let mut listener = JoinSet::new();
-    let bulk = async move { pass_on(&mut connection, from, &shard, |_| false).await };
-    listener.spawn_on(bulk, &other_threads);
-    listener.join_next().await.and_then(Result::ok).unwrap_or(Err(Error::Closed))
-}
-
-/// Hands messages to the shard, from the threads that this runs on, up to one that `is_last`.
-async fn pass_on(
-    connection: &mut Connection,
-    from: ShardId,
-    shard: &mpsc::Sender<Command>,
-    is_last: fn(&PeerMessage) -> bool,
-) -> Result<(), Error> {
     connection.adopt()?;
     loop {
-        let message = connection.recv().await?;
-        let is_last = is_last(&message);
-        shard
-            .send(Command::Input(Input::Peer { from, message }))
-            .await
-            .map_err(|_| Error::Closed)?;
-        if is_last {
-            return Ok(());
-        }
+        let input = Input::Peer { from, message: connection.recv().await? };
+        shard.send(Command::Input(input)).await.map_err(|_| Error::Closed)?;
     }
 }
 
