@@ -20,7 +20,8 @@ use crate::{BlockCopy, Copied, Error, File, PastNode, Result, SnapshotTree};
 
 /// Under way at once, for all files. That is an eighth of what a gateway allows a session by default.
 const WINDOWS_MAX: u32 = 64;
-const WINDOWS_AT_FIRST: u32 = 4;
+/// In one flush. With fewer, a store that is slow to answer would mostly be idle.
+const WINDOWS_MIN: u32 = 8;
 /// Before a block that was over a gateway's limit is offered again.
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -30,7 +31,7 @@ pub(crate) struct Copies {
 }
 
 struct Pace {
-    /// In one flush. The file's readers wait for that, so it is kept to a small part of a read lease.
+    /// In one flush. The file's readers wait for that, so it is kept to a part of a read lease.
     windows: u32,
     /// After a failure, the shortcut is not tried before this.
     resumes: Tick,
@@ -38,7 +39,7 @@ struct Pace {
 
 impl Default for Copies {
     fn default() -> Copies {
-        let pace = Pace { windows: WINDOWS_AT_FIRST, resumes: Tick::default() };
+        let pace = Pace { windows: WINDOWS_MIN, resumes: Tick::default() };
         Copies { under_way: Semaphore::new(WINDOWS_MAX as usize), pace: pace.into() }
     }
 }
@@ -126,9 +127,9 @@ impl File {
             }
             outcome => outcome?,
         };
-        let (took, aim) = (host.now() - began, host.leases().read / 8);
+        let (took, aim) = (host.now() - began, host.leases().read / 4);
         if took > 2 * aim {
-            pace.lock().windows = windows.div_ceil(2);
+            pace.lock().windows = WINDOWS_MIN.max(windows / 2);
         } else if took < aim && taken == windows {
             pace.lock().windows = WINDOWS_MAX.min(2 * windows);
         }

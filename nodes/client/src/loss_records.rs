@@ -60,6 +60,14 @@ impl Client {
         gap
     }
 
+    /// If not, no file that was born in this directory has the record of a loss.
+    pub async fn may_have_losses(&self, home: Id) -> Result<bool> {
+        match self.driver().ask(Op::Losses { id: home, after: None }).await?.outcome {
+            Outcome::Losses { losses, more, .. } => Ok(more || !losses.is_empty()),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+
     /// A person accepts the file as that session has left it.
     pub async fn acknowledge_recorded_loss(&self, id: Id, session: SessionId) -> Result<()> {
         self.driver().ask(Op::SetLoss { id, session, is_lost: false }).await.map(drop)

@@ -1,5 +1,6 @@
 //! The file system's own tree, or a snapshot of it, as the source of a copy.
 
+use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
@@ -7,9 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_client::{
     Access, Attr, Client, Error, Excerpt, File, Options, PastNode, Reader, SnapshotTree,
 };
-use baton_protocol::bulk::NAMES_MAX;
+use baton_protocol::bulk::{Found, NAMES_MAX, Scanned};
 use baton_protocol::snapshot::DIRECTORY;
-use baton_protocol::{Id, Name, NameHash, WINDOW};
+use baton_protocol::{Extent, Id, Name, NameHash, Source, WINDOW};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -32,7 +33,23 @@ pub struct Tree {
 #[derive(Clone)]
 pub enum Node {
     Live(Id),
+    /// A live one that is no directory, with what a scan has told of it at one moment.
+    Scanned(Arc<Found>),
     Past(PastNode),
+}
+
+impl Node {
+    /// All of a small file's bytes, if its scan has brought them.
+    fn bytes(&self) -> Option<Vec<u8>> {
+        let Node::Scanned(found) = self else { return None };
+        let size = found.inode.as_ref()?.size;
+        match &found.layout.as_ref()?.extents[..] {
+            [Extent { offset: 0, len, source: Source::Inline(it) }] if *len == size => {
+                Some(it.to_vec())
+            }
+            _ => None,
+        }
+    }
 }
 
 struct Page {
@@ -67,6 +84,7 @@ impl Tree {
             Node::Live(id) => {
                 self.client.lookup(*id, name).await?.value.map(|it| Node::Live(it.id))
             }
+            Node::Scanned(_) => None,
             Node::Past(it) => self.snapshots.lookup(it, name.as_bytes()).await?.map(Node::Past),
         })
     }
@@ -74,6 +92,7 @@ impl Tree {
     pub async fn attr(&self, node: &Node) -> Result<Attr> {
         Ok(match node {
             Node::Live(id) => self.client.stat(*id).await?.value,
+            Node::Scanned(it) => it.inode.clone().context("it has no inode")?.into(),
             Node::Past(it) => it.attr.clone(),
         })
     }
@@ -81,12 +100,29 @@ impl Tree {
     async fn page(&self, dir: &Node, after: u64) -> Result<Page> {
         Ok(match dir {
             Node::Live(id) => {
-                let page = self.client.readdir(*id, NameHash(after)).await?;
-                let next = page.names.last().map_or(after, |it| it.0.hashed().0);
-                let names =
-                    page.names.into_iter().map(|(name, it)| (name, Some(Node::Live(it.id))));
-                Page { names: names.collect(), next: page.more.then_some(next) }
+                let Scanned { found, more } = self.client.scan(*id, NameHash(after)).await?;
+                let names = Vec::from_iter(found.into_iter().map(|it| it.name));
+                let next = names.last().filter(|_| more).map(|it| it.hashed().0);
+                let found = self.client.lookup_many(*id, &names, true).await?;
+                let found = Vec::from_iter(found.into_iter().flatten());
+                // A scan does not say which files lack a write, so those are asked for one by one.
+                let mut has_losses = false;
+                let described = found.iter().filter(|it| it.inode.is_some());
+                for home in BTreeSet::from_iter(described.map(|it| it.entry.id.home())) {
+                    has_losses |= self.client.may_have_losses(home).await?;
+                }
+                let node = |it: Found| match it.inode {
+                    Some(_) if !has_losses && !it.entry.id.is_directory() => {
+                        Node::Scanned(it.into())
+                    }
+                    _ => Node::Live(it.entry.id),
+                };
+                Page {
+                    names: found.into_iter().map(|it| (it.name.clone(), Some(node(it)))).collect(),
+                    next,
+                }
             }
+            Node::Scanned(_) => bail!("it is not a directory"),
             Node::Past(dir) => {
                 let all = self.snapshots.list(dir, after, usize::MAX).await?;
                 let next = all.last().map(|it| it.cookie);
@@ -126,6 +162,7 @@ impl Folder {
     fn content(&self, file: &Item) -> Result<Content> {
         let open = match self.child(&file.name)? {
             Node::Live(id) => Open::Live(self.tree.client.open(id, Access::Read)),
+            Node::Scanned(it) => Open::Live(self.tree.client.open(it.entry.id, Access::Read)),
             Node::Past(node) => Open::Past(node),
         };
         Ok(Content { tree: self.tree.clone(), open })
@@ -184,6 +221,12 @@ impl Directory for Folder {
     }
 
     fn read_small(&self, file: &Item) -> Result<Vec<u8>> {
+        let node = self.child(&file.name)?;
+        if let (Node::Scanned(found), Some(bytes)) = (&node, node.bytes())
+            && found.inode.as_ref().is_some_and(|it| Attrs::of(it).version == file.attrs.version)
+        {
+            return Ok(bytes);
+        }
         let content = self.content(file)?;
         let read = async {
             let bytes = content.reader().window(0..file.attrs.len()).await?;
@@ -199,7 +242,7 @@ impl Directory for Folder {
     fn live_id(&self) -> Option<Id> {
         match self.node {
             Node::Live(id) => Some(id),
-            Node::Past(_) => None,
+            Node::Scanned(_) | Node::Past(_) => None,
         }
     }
 }
