@@ -89,6 +89,8 @@ defences! {
     InodesTellOfLosses,
     LoansSecureTheBuffer,
     WritesKeepToTheirTenure,
+    HoldersComeToRest,
+    HeirsKeepTheLocks,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{Entry, Id, Inode, Leases, Name, NextBatch, SessionId, ShardId};
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
@@ -53,14 +54,14 @@ pub struct Ticket(pub u64);
 
 /// How many times the client has expired. A handle or a call belongs to the generation in which it
 /// was opened or begun, and changes nothing in a later one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
 /// One opening of a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Handle(pub(crate) u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
     Read,
     /// May read too.

@@ -222,6 +222,15 @@ impl Requests {
         self.permits.remove(&open);
     }
 
+    pub fn permit_of(&self, open: (Id, Handle)) -> Option<Permit> {
+        self.permits.get(&open).copied()
+    }
+
+    /// Goes on after another process's requests, any of which may have been voided.
+    pub fn follow(&mut self, last: Seq) {
+        (self.last, self.has_voided) = (last, true);
+    }
+
     /// The latest request.
     pub fn last(&self) -> Seq {
         self.last

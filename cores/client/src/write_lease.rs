@@ -14,6 +14,7 @@ use std::time::Duration;
 use baton_protocol::{Id, Seq, Tick, Timestamp, shorten_for_drift};
 
 use crate::Generation;
+use crate::estate::LeaseEstate;
 
 pub(crate) const NEVER: Tick = Tick(u64::MAX);
 
@@ -186,6 +187,26 @@ impl WriteLease {
         self.claims.clear();
         self.by_age.clear();
         self.locked.clear();
+    }
+
+    /// Claims follow from the files, and no change is left to which a deadline could matter.
+    pub fn bequeath(&self) -> LeaseEstate {
+        LeaseEstate {
+            generation: self.generation,
+            void_below: self.void_below,
+            evictions: self.evictions.iter().copied().collect(),
+            neighbours_until: self.neighbours_until.0,
+            announced_until: self.announced_until.0,
+            old_locks_until: self.old_locks_until.0,
+        }
+    }
+
+    pub fn inherit(&mut self, estate: LeaseEstate) {
+        (self.generation, self.void_below) = (estate.generation, estate.void_below);
+        self.evictions = estate.evictions.into_iter().collect();
+        self.neighbours_until = Tick(estate.neighbours_until);
+        self.announced_until = Tick(estate.announced_until);
+        self.old_locks_until = Tick(estate.old_locks_until);
     }
 
     pub fn check_invariants(&self) {

@@ -6,7 +6,7 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "error", "extents", "interface", "answer", "write_lease", "turn",
+        "error", "extents", "interface", "answer", "estate", "write_lease", "turn",
         "links", "route", "lane", "requests", "cache", "upper",
         "losses", "changed", "habits", "pace", "quotas", "retries", "session", "files", "client",
     ];

@@ -5,6 +5,7 @@
 
 use baton_protocol::{Inode, Name, Timestamp};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::node_id::NodeId;
 
@@ -12,7 +13,7 @@ use crate::node_id::NodeId;
 const ERRANDS_MAX: usize = 64;
 
 /// Tells one state of a directory's attributes from another.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Version {
     pub ctime: Timestamp,
     pub mtime: Timestamp,
@@ -69,6 +70,10 @@ impl Errands {
     /// The thread's next system call is the errand itself.
     pub fn arrive(&mut self, thread: u32, errand: Errand) {
         self.0.get_mut(&thread).expect("the errand has begun").errand = Some(errand);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn end(&mut self, thread: u32) {

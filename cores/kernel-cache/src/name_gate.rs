@@ -9,36 +9,42 @@
 
 use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::node_id::NodeId;
 
 /// A place in the order in which a ledger's names were revoked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revocation(pub(crate) u64);
 
 /// A name, and the node that it leads to, if any.
 type Lead = (Name, Option<NodeId>);
 
 /// Revoking names that are dropped together. Even without any, the drop waits for the lock.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Batch {
     long: FxHashMap<Name, Option<NodeId>>,
     oldest: Revocation,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct NameGate {
     long: FxHashMap<Name, Option<NodeId>>,
     /// One batch is dropped at a time, while the next gathers.
     dropping: Option<Batch>,
     waiting: Option<Batch>,
     /// Our own changes under way here, and how many have ended.
+    #[serde(skip)]
     changing: u32,
+    #[serde(skip)]
     changes_ended: u64,
     /// Revoking long names that have been expired without the lock, during one of those changes.
+    #[serde(skip)]
     expired: FxHashSet<Name>,
+    #[serde(skip)]
     is_expiring: bool,
     /// A thread that has been told of this name's removal, if no name has been revoked since.
+    #[serde(skip)]
     pub remover: Option<(u32, Name)>,
 }
 
@@ -93,6 +99,14 @@ impl NameGate {
         if !self.long.is_empty() {
             let names = std::mem::take(&mut self.long);
             self.shut(revocation).long.extend(names);
+        }
+    }
+
+    /// Whoever was dropping names has gone, and may have dropped none.
+    pub fn abandon_drop(&mut self) {
+        if let Some(mut batch) = self.dropping.take() {
+            batch.long.extend(self.waiting.take().into_iter().flat_map(|it| it.long));
+            self.waiting = Some(batch);
         }
     }
 

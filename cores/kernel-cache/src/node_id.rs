@@ -1,13 +1,14 @@
 //! How the kernel and the mount name an inode to each other.
 
 use baton_protocol::Ino;
+use serde::{Deserialize, Serialize};
 
 /// A node id holds its inode's number in this many low bits. The next seven tell twins apart.
 const INO_BITS: u32 = 56;
 const LAST_TWIN: u64 = 127;
 
 /// The number by which the kernel names an inode. It need not be its `st_ino`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
 impl NodeId {

@@ -6,6 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use baton_protocol::{Inode, Tick};
+use serde::{Deserialize, Serialize};
 
 use crate::in_hand::{InHand, Transit};
 use crate::size::Size;
@@ -27,12 +28,14 @@ pub enum Busy {
     Bypass,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Pages {
     size: Size,
     /// Open handles that use the page cache, and so perhaps mappings.
     handles: u32,
+    #[serde(skip)]
     busy: [u32; 6],
+    #[serde(skip)]
     pub in_hand: InHand,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
@@ -40,6 +43,7 @@ pub struct Pages {
     fills: u64,
     dropped_fills: u64,
     /// When the last write-back arrived.
+    #[serde(skip)]
     written_back_at: Option<Tick>,
     /// Counts our writes that the pages have not followed.
     missed_writes: u64,
@@ -51,21 +55,28 @@ pub struct Pages {
     seems_a_hole: bool,
     /// See [`Standing::is_nameless`].
     is_nameless: bool,
+    #[serde(skip)]
     trusted_until: Tick,
+    #[serde(skip)]
     is_being_checked: bool,
     /// No page is padded at an older end than that of this data version, though some may be stale.
     unpadded_for: Option<u64>,
     /// When the latest catch-up began that has set the size and the pages right.
+    #[serde(skip)]
     caught_up_at: Tick,
     /// When they were last found to lack something that no catch-up could bring.
+    #[serde(skip)]
     fell_behind_at: Tick,
     /// When another mount last said that it has writes in its buffer. Only a reader makes up for that.
+    #[serde(skip)]
     warned_at: Tick,
     /// A copy from the open file has had to begin again.
     is_copied: bool,
     /// For each catch-up in hand, until when other mounts are sure to wait for it.
+    #[serde(skip)]
     owed: Vec<Tick>,
     /// When the last [`Busy::Lag`] ended.
+    #[serde(skip)]
     lagged_until: Tick,
 }
 

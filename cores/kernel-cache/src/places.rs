@@ -9,6 +9,7 @@
 
 use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::node_id::NodeId;
 
@@ -25,7 +26,7 @@ pub fn made_up_name(dir: NodeId) -> Name {
 /// A name in a directory.
 pub type Place = (NodeId, Name);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Occupants {
     dirs: Vec<NodeId>,
     /// The kernel has since been told that the name leads elsewhere, or nowhere.
@@ -33,11 +34,12 @@ struct Occupants {
 }
 
 /// In each list, the last is the one of which the kernel heard last.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Places {
     places: FxHashMap<NodeId, Vec<Place>>,
     occupants: FxHashMap<Place, Occupants>,
     /// The mount is moving these, so they may be under any parent.
+    #[serde(skip)]
     moving: FxHashSet<NodeId>,
 }
 
@@ -107,6 +109,10 @@ impl Places {
     /// Returns false if a move is under way already.
     pub fn start_move(&mut self, dir: NodeId) -> bool {
         self.moving.insert(dir)
+    }
+
+    pub fn is_any_moving(&self) -> bool {
+        !self.moving.is_empty()
     }
 
     pub fn is_moving(&self, dir: NodeId) -> bool {

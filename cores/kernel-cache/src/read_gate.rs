@@ -85,6 +85,12 @@ impl ReadGate {
         self.trust(dir, Standing { until: Tick(0), sizes: 0..=0, is_nameless: false }, Tick(0))
     }
 
+    /// The least size that a read of the file may have seen before it came to the gate.
+    pub fn least_seen(&self, node: NodeId) -> Option<u64> {
+        let file = self.files.get(&node)?;
+        Some(file.outgrown.as_ref().map_or(file.least, |(least, _)| file.least.min(*least)))
+    }
+
     /// The file is no longer open for reading.
     pub fn close(&mut self, node: NodeId) {
         let Some(file) = self.files.remove(&node) else { return };

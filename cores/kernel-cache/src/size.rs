@@ -15,11 +15,12 @@
 //! open file is changed only by notices and by our own calls, whose end we see, and is not raised until then.
 
 use baton_protocol::{Inode, Timestamp};
+use serde::{Deserialize, Serialize};
 
 /// A race with other calls on the file can defeat a correction or two, but hardly so many.
 const CORRECTIONS_MAX: u8 = 8;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Size {
     at_least: u64,
     at_most: u64,
@@ -28,9 +29,12 @@ pub struct Size {
     /// Every size that the kernel may believe lies in one of these spans. The newest is first.
     given: [Span; 3],
     /// Looks at the inode that are under way, and the greatest size told since the first began.
+    #[serde(skip)]
     looks: u32,
+    #[serde(skip)]
     told_meanwhile: u64,
     /// Notices under way that may lengthen the file.
+    #[serde(skip)]
     lengthenings: u32,
     /// Counts the replies that may have shortened the file.
     ends_told: u64,
@@ -43,18 +47,22 @@ pub struct Size {
     last_mark: u8,
     /// We are waiting for the inode's lock. This is the last answer before that, and the widest
     /// that the bounds have been since.
+    #[serde(skip)]
     pass: Option<(Late, Span)>,
     /// How many writes in a row have been refused without their size being ruled out.
+    #[serde(skip)]
     vain_corrections: u8,
     /// Requests in hand for which the kernel holds the inode's lock.
+    #[serde(skip)]
     locked: u32,
     /// Our own threads that are asking for attributes, and where each may be about to cut the pages.
+    #[serde(skip)]
     own_calls: Vec<(u32, Option<u64>)>,
     /// A late answer's mark has been seen, but its thread may still have the lock, and the pages to cut.
     late_cut: Option<LateCut>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct LateCut {
     thread: u32,
     at: u64,
@@ -77,6 +85,7 @@ pub struct Mark(u64);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Late(u64);
 
+#[derive(Serialize, Deserialize)]
 struct LateAnswer {
     /// Zero if it cannot be seen.
     thread: u32,

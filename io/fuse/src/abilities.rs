@@ -3,8 +3,10 @@
 //! Each is found by trying it, or from a feature that the kernel offers in the handshake. A version
 //! says nothing, since distributions carry features back into old kernels.
 
+use serde::{Deserialize, Serialize};
+
 /// When io_uring loses its position in a handle that was opened as `direct`.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum LostPositions {
     Never,
     /// As before Linux 6.13.
@@ -16,7 +18,7 @@ pub enum LostPositions {
     Unknown,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Abilities {
     /// A file that was opened as `direct` can be mapped with `MAP_SHARED`.
     pub maps_direct_files: bool,

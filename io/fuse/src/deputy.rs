@@ -18,7 +18,7 @@ use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups};
 use crate::side_process::{self, Alarm};
 use crate::timeouts::Dues;
-use crate::{Kernel, NodeId, sys, wire};
+use crate::{Custody, Kernel, NodeId, sys, wire};
 
 /// Signs of life must come more often than this.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -44,10 +44,11 @@ pub(crate) struct Table {
     pub dues: Dues,
     /// Its process id, while it waits for the mount to end.
     pub watchdog: &'static AtomicU32,
+    pub custody: Custody,
 }
 
 impl Table {
-    pub(crate) fn new() -> io::Result<Table> {
+    pub(crate) fn new(custody: Custody) -> io::Result<Table> {
         let (head, rest) = sys::shared_words::<AtomicU64>(3 + 3 * FILES_MAX)?.split_at(3);
         head[2].store(NEVER, SeqCst);
         Ok(Table {
@@ -57,6 +58,7 @@ impl Table {
             rest: &sys::shared_words(1)?[0],
             entries: rest.as_chunks().0,
             dues: Dues::new()?,
+            custody,
             watchdog: &sys::shared_words(1)?[0],
         })
     }
@@ -177,12 +179,12 @@ impl Timeouts {
     }
 }
 
-/// The deputy's own work. Returns once the connection has ended.
+/// The deputy's own work. Returns once the connection has ended, or is another process's.
 fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 3]) {
     let alarm = Alarm::new();
     // The last deputy may have been killed in the middle of this.
     table.dues.send_due(connection, now());
-    loop {
+    while !table.custody.is_over() {
         let rest = table.rest.load(SeqCst);
         let may_rest = if table.dues.soonest() == NEVER { rest } else { 0 };
         let pause = LOOK_EVERY.max(Duration::from_millis(may_rest.into()));

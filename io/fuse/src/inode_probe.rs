@@ -16,6 +16,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use crate::attach::device_of;
 use crate::hidden_root::SideDoor;
 use crate::kernel::Generation;
+use crate::pause::Awaited;
 use crate::probers::Probers;
 use crate::{NodeId, sys, wire};
 
@@ -34,13 +35,14 @@ pub struct InodeProbe {
 }
 
 /// An inode that the kernel has.
-pub struct Visited(pub(crate) OwnedFd);
+pub struct Visited(pub(crate) OwnedFd, #[expect(dead_code)] Awaited);
 
 impl InodeProbe {
     /// The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
         let handle = (wire::for_kernel(node, wire::REAL_ROOT), self.generation.of(node));
-        sys::open_node(&self.open_root()?, handle, OFlags::PATH).map(Visited)
+        sys::open_node(&self.open_root()?, handle, OFlags::PATH)
+            .map(|it| Visited(it, Awaited::new(node)))
     }
 
     /// An unmount fails while the result lasts. `None` if the mount is not in its place. This sends no request.
@@ -60,7 +62,7 @@ impl InodeProbe {
         let found =
             statx(&reached, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
         let is_right = (device_of(&reached, "")?, found.stx_ino) == (self.device, node.ino().0);
-        is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
+        is_right.then(|| Visited(reached, Awaited::new(node))).ok_or(Errno::NOENT)
     }
 
     /// The kernel passes on every `statfs`. Returns whether one has gone through its queue.
@@ -103,7 +105,7 @@ impl InodeProbe {
     /// Any directory of the file system will do. The side door is the slower way to one.
     fn open_root(&self) -> Result<OwnedFd, Errno> {
         let by_path = self.open_mount(&self.mountpoint);
-        by_path.map_or_else(|| Visited(self.side_door.open()?).open_directory(), Ok)
+        by_path.map_or_else(|| open_directory(&self.side_door.open()?), Ok)
     }
 
     /// For those whom a sync waits for, since the side door waits for every sync. The first mount may have
@@ -124,6 +126,10 @@ impl InodeProbe {
         // To open `.` in our root would be a walk, and wait for the names there that are in doubt.
         open(OFlags::PATH).and_then(|_| open(OFlags::DIRECTORY))
     }
+}
+
+fn open_directory(dir: &OwnedFd) -> Result<OwnedFd, Errno> {
+    rustix::fs::openat(dir, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
 }
 
 /// Where a device is mounted, by the lines of `mountinfo`.
@@ -168,15 +174,11 @@ impl Visited {
     /// Reads the start of this directory's listing once for each of `times`. The kernel always asks
     /// for entries there.
     pub fn begin_listing(&self, mut times: impl Iterator) -> Result<(), Errno> {
-        let (dir, mut buffer) = (self.open_directory()?, Vec::with_capacity(4 << 10));
+        let (dir, mut buffer) = (open_directory(&self.0)?, Vec::with_capacity(4 << 10));
         times.try_for_each(|_| {
             rustix::fs::seek(&dir, SeekFrom::Start(0))?;
             RawDir::new(&dir, buffer.spare_capacity_mut()).next().transpose().map(drop)
         })
-    }
-
-    fn open_directory(&self) -> Result<OwnedFd, Errno> {
-        rustix::fs::openat(&self.0, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
     }
 
     pub fn make_directory(&self, name: &[u8]) -> Result<(), Errno> {

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 pub(crate) use crate::identity::Generation;
 use crate::notifiers::Notifiers;
 use crate::wire::{OWN_FILE, REAL_ROOT, Record, for_kernel};
-use crate::{NodeId, sys};
+use crate::{NodeId, PAUSE, sys};
 
 /// A length that the kernel reads as negative means "to the end".
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
@@ -124,11 +124,14 @@ impl Kernel {
                 _ => rustix::io::write(device, &bytes).map(drop),
             }
         };
-        let sent =
-            match self.notifiers.as_ref().filter(|_| !matches!(notice, Notice::Attributes(_))) {
-                Some(it) => it.send(&self.device, write),
-                None => write(&self.device),
-            };
+        let sent = match notice {
+            Notice::Attributes(_) => write(&self.device),
+            Notice::Prune(_) => self.send_blocking(write),
+            Notice::Pages(node, _) => PAUSE.notifying(node, true, || self.send_blocking(write)),
+            Notice::AtLeast(node, _) | Notice::Name(node, _) | Notice::NameGone(node, _) => {
+                PAUSE.notifying(node, false, || self.send_blocking(write))
+            }
+        };
         match sent {
             Ok(()) | Err(Errno::FAULT) => true,
             Err(Errno::NOENT | Errno::NOTDIR | Errno::NODEV) => false,
@@ -136,6 +139,16 @@ impl Kernel {
                 tracing::debug!(%error, ?notice, "the kernel refused a notice");
                 false
             }
+        }
+    }
+
+    fn send_blocking(
+        &self,
+        write: impl FnOnce(&OwnedFd) -> Result<(), Errno> + Send + 'static,
+    ) -> Result<(), Errno> {
+        match &self.notifiers {
+            Some(it) => it.send(&self.device, write),
+            None => write(&self.device),
         }
     }
 

@@ -4,10 +4,11 @@
 //! that is under way, and every later notice waits for the unmount. So if one is waiting for such a fetch's
 //! pages, whatever sends another stands still, and that may be what would have answered the fetch.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -21,7 +22,7 @@ const NO_NODE: NodeId = NodeId(u64::MAX);
 
 pub struct Fetches {
     kernel: Kernel,
-    in_hand: Mutex<HashSet<RequestId>>,
+    in_hand: Mutex<HashMap<RequestId, Bytes>>,
 }
 
 /// A fetch that is in hand for as long as this lasts.
@@ -43,15 +44,20 @@ impl Fetches {
         fetches
     }
 
-    pub fn begin(self: &Arc<Self>, request: RequestId) -> Fetch {
-        self.in_hand.lock().insert(request);
-        Fetch(self.clone(), request)
+    pub fn begin(self: &Arc<Self>, reply: &Reply) -> Fetch {
+        self.in_hand.lock().insert(reply.id(), reply.request().cloned().unwrap_or_default());
+        Fetch(self.clone(), reply.id())
+    }
+
+    /// As the kernel sent them.
+    pub fn requests(&self) -> Vec<Bytes> {
+        self.in_hand.lock().values().cloned().collect()
     }
 
     fn keep_watch(this: &Weak<Fetches>) {
         let mut before = HashSet::new();
         while let Some(this) = this.upgrade() {
-            let now = this.in_hand.lock().clone();
+            let now = HashSet::from_iter(this.in_hand.lock().keys().copied());
             if !now.is_disjoint(&before) && this.is_being_unmounted() {
                 // The kernel refuses their own answers, if those ever come.
                 for request in &now {

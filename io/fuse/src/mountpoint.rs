@@ -11,9 +11,10 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
+use serde::{Deserialize, Serialize};
 
+use crate::MountError;
 use crate::attach::device_of;
-use crate::{Label, MountError};
 
 /// Returns the directory's path without links or `..`. Those can lead through the mount itself, and a
 /// mount that followed them would wait for its own answer. A dead mount may be there.
@@ -39,7 +40,7 @@ pub fn unmount(mountpoint: &Path) -> io::Result<()> {
 }
 
 /// Detaches the dead mounts that lie on another. An old kernel leaves such a pile, and so does a mount that is
-/// killed as it enters, or while the one that it has replaced still runs.
+/// killed as it enters.
 pub fn uncover(mountpoint: &Path) -> Result<(), Errno> {
     let mut top = Top::of(mountpoint)?;
     while top.covers_its_kind() && top.is_dead() {
@@ -49,39 +50,30 @@ pub fn uncover(mountpoint: &Path) -> Result<(), Errno> {
     Ok(())
 }
 
-/// The mounts that lie beneath ours.
-pub(crate) struct Covered {
-    dead: Option<(u32, u32)>,
-    replaced: Vec<((u32, u32), Label)>,
-}
+/// The device of the dead mount that lies beneath ours, if one does.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Covered(Option<(u32, u32)>);
 
-/// Attaches `root` in the place of a dead mount, or on top of one that runs.
-pub(crate) fn enter(root: &OwnedFd, mountpoint: &Path, own: (u32, u32)) -> Result<Covered, Errno> {
+/// Attaches `root`, in the place of any dead mount.
+pub(crate) fn enter(root: &OwnedFd, mountpoint: &Path) -> Result<Covered, Errno> {
     uncover(mountpoint)?;
     let (top, from) = (Top::of(mountpoint)?, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH);
     let (is_dead, how) = (top.is_dead(), from | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS);
     let beneath = how | MoveMountFlags::MOVE_MOUNT_BENEATH;
     if is_dead && move_mount(root, "", CWD, mountpoint, beneath).is_ok() {
-        return top.detach().map(|()| Covered { dead: None, replaced: Vec::new() });
+        return top.detach().map(|()| Covered(None));
     }
     let device = device_of(&top.0, "")?;
-    let alike = Vec::from_iter(Label::of(own).into_iter().flat_map(Label::in_same_place));
-    let replaces = alike.iter().any(|(it, _)| *it == device);
-    let replaced = alike.into_iter().filter(|(it, _)| replaces && *it != own).collect();
     // Before Linux 6.5 a mount can only go on top.
     move_mount(root, "", CWD, mountpoint, how)?;
-    Ok(Covered { dead: is_dead.then_some(device), replaced })
+    Ok(Covered(is_dead.then_some(device)))
 }
 
 impl Covered {
-    /// Detaches those that an unmount has brought to light.
+    /// Detaches it if an unmount has brought it to light.
     pub(crate) fn clear(&self, mountpoint: &Path) {
-        let is_one = |top: &Top| {
-            let Ok(device) = device_of(&top.0, "") else { return false };
-            Label::of(device).is_some_and(|label| self.replaced.contains(&(device, label)))
-                || self.dead == Some(device) && top.is_dead()
-        };
-        while Top::of(mountpoint).is_ok_and(|top| is_one(&top) && top.detach().is_ok()) {}
+        let is_it = |top: &Top| device_of(&top.0, "").is_ok_and(|it| self.0 == Some(it));
+        _ = Top::of(mountpoint).map(|top| (is_it(&top) && top.is_dead()).then(|| top.detach()));
     }
 }
 

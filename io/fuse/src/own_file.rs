@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use baton_protocol::{Ino, Inode};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mount::MountAttrFlags;
@@ -13,7 +14,7 @@ use rustix::mount::MountAttrFlags;
 use crate::handshake::{BUFFER, shake_hands};
 use crate::hidden_root::{FOR_EVER, made_up};
 use crate::wire::OWN_FILE;
-use crate::{Entry, Kernel, NodeId, Opened, Operation, Reply, sys};
+use crate::{Entry, Kernel, NodeId, Opened, Operation, PAUSE, Reply, sys};
 
 /// Two pages, on any machine.
 pub(crate) const SIZE: u64 = 128 << 10;
@@ -50,20 +51,32 @@ pub(crate) fn in_a_file_system_of_its_own(
     let clone = sys::clone_connection(&device)?;
     // When we are killed, closing our other descriptors can wait for this file system. So its
     // device must be closed by a thread that closes nothing else.
-    sys::with_only(device, |device| serve(device, admit))?;
+    sys::with_only(device, |device| {
+        let kernel = Kernel::new(device, NodeId::ROOT, Default::default());
+        _ = shake_hands(&kernel).map(|_| serve(&kernel, admit));
+    })?;
     Ok((rustix::fs::openat(root, "baton", flags, Mode::empty())?.into(), clone))
 }
 
-fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {
-    let kernel = Kernel::new(device, NodeId::ROOT, Default::default());
-    if shake_hands(&kernel).is_err() {
-        return;
-    }
+/// Serves such a file system in another process's stead, given any descriptor of its connection.
+pub(crate) fn inherit(
+    connection: &OwnedFd,
+    admit: impl FnMut(&Operation) -> Result<(), Errno> + Send + 'static,
+) -> io::Result<()> {
+    sys::with_only(sys::clone_connection(connection)?, |device| {
+        serve(&Kernel::new(device, NodeId::ROOT, Default::default()), admit)
+    })
+}
+
+fn serve(kernel: &Kernel, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {
     let mut buffer = vec![0; BUFFER];
+    _ = rustix::io::ioctl_fionbio(&kernel.device, true);
     loop {
+        _ = poll(&mut [PollFd::new(&kernel.device, PollFlags::IN)], None);
+        let _work = PAUSE.work();
         let (header, operation, reply) = match kernel.receive(&mut buffer) {
             Ok(received) => received,
-            Err(Errno::INTR | Errno::NOENT) => continue,
+            Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => continue,
             Err(_) => return,
         };
         match operation.and_then(|it| admit(&it).map(|()| it)) {

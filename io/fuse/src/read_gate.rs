@@ -30,7 +30,7 @@ use rustix::path::Arg;
 
 use crate::kernel::Generation;
 use crate::probers::Probers;
-use crate::{NodeId, restart, side_process, sys};
+use crate::{NodeId, PAUSE, restart, side_process, sys};
 
 /// How often the gatekeeper looks for reads that have been answered, and the side process whether the file system has gone.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
@@ -83,9 +83,11 @@ pub struct Gates<'a> {
 
 impl ReadGate {
     pub(crate) fn new() -> io::Result<ReadGate> {
-        let most_waiting = &sys::shared_words(1)?[0];
-        let descriptors = [sys::fanotify_group()?, sys::fanotify_group()?, sys::fanotify_group()?];
-        let groups = Groups { descriptors, most_waiting };
+        ReadGate::of([sys::fanotify_group()?, sys::fanotify_group()?, sys::fanotify_group()?])
+    }
+
+    pub(crate) fn of(descriptors: [OwnedFd; 3]) -> io::Result<ReadGate> {
+        let groups = Groups { descriptors, most_waiting: &sys::shared_words(1)?[0] };
         Ok(ReadGate { groups, answered: Default::default() })
     }
 
@@ -94,9 +96,9 @@ impl ReadGate {
         Ok(Groups { descriptors: [first?, second?, files?], ..self.groups })
     }
 
-    pub(crate) fn put_up(
+    pub(crate) fn start_keeper(
         &self,
-        (hidden_root, generation): (OwnedFd, Generation),
+        generation: Generation,
         probers: Arc<Probers>,
         judge: impl FnMut(HeldRead, Gates) -> bool + Send + 'static,
     ) -> io::Result<()> {
@@ -106,7 +108,10 @@ impl ReadGate {
         sys::with_only_these(descriptors, move |descriptors| {
             let groups = Groups { descriptors, most_waiting };
             probers.probe(None, || keep(&groups, (generation, &probers), &names, judge))
-        })?;
+        })
+    }
+
+    pub(crate) fn put_up(&self, hidden_root: OwnedFd) -> io::Result<()> {
         let how = FAN_MARK_ADD | FAN_MARK_FILESYSTEM;
         let mark = |leaf| sys::mark_reads(leaf, how, hidden_root.as_fd(), c".");
         Ok(leaves(&self.groups.descriptors).into_iter().try_for_each(mark)?)
@@ -123,6 +128,7 @@ impl ReadGate {
         let group = &self.groups.descriptors[read.group];
         answer(group.as_fd(), read.name, outcome);
         self.answered.get().inspect(|it| _ = it.send(read.name));
+        PAUSE.end_work();
     }
 
     /// Fails a call that has done nothing yet with any error, or else with `EPERM`. This waits until its thread has run.
@@ -156,7 +162,10 @@ fn keep(
             Err(TryRecvError::Empty) => with_reads(groups.each_ref().map(AsFd::as_fd), pause),
         };
         for (number, group) in have_reads {
+            let _work = PAUSE.work();
             let Some((mut file, thread)) = sys::take_read(group) else { continue };
+            // This ends with its answer.
+            PAUSE.begin_work();
             let name = file.as_raw_fd();
             let node = link_to(&file).into_with_c_str(sys::handle_of).map(|it| NodeId(it.0));
             let gates = Gates { groups, file: &file, generation, probers };
@@ -167,7 +176,10 @@ fn keep(
                     waiting.insert(name, file);
                     most_waiting.fetch_max(waiting.len() as u64, SeqCst);
                 }
-                outcome => answer(group, name, outcome.map(drop)),
+                outcome => {
+                    answer(group, name, outcome.map(drop));
+                    PAUSE.end_work();
+                }
             }
         }
     }

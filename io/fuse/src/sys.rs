@@ -260,11 +260,19 @@ pub fn write_with_unreadable_byte(device: &impl AsRawFd, bytes: &[u8]) -> Result
 
 /// Zeroed words that are shared with the processes which we fork from now on. They are never freed.
 pub fn shared_words<W: Word>(count: usize) -> io::Result<&'static [W]> {
+    map_words(count, libc::MAP_ANONYMOUS | libc::MAP_NORESERVE, -1)
+}
+
+/// The same, at the start of a [`memory_file`] that is long enough.
+pub fn words_in<W: Word>(file: &File, count: usize) -> io::Result<&'static [W]> {
+    map_words(count, 0, file.as_raw_fd())
+}
+
+fn map_words<W: Word>(count: usize, flags: i32, file: i32) -> io::Result<&'static [W]> {
     let (len, access) = (count * size_of::<W>(), libc::PROT_READ | libc::PROT_WRITE);
-    let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
     // SAFETY: the mapping is new, aligned and that long, and is used only through these atomics.
     unsafe {
-        match libc::mmap(std::ptr::null_mut(), len, access, flags, -1, 0) {
+        match libc::mmap(std::ptr::null_mut(), len, access, libc::MAP_SHARED | flags, file, 0) {
             libc::MAP_FAILED => Err(io::Error::last_os_error()),
             words => Ok(std::slice::from_raw_parts(words.cast(), count)),
         }

@@ -70,6 +70,9 @@ pub(crate) fn start(
             && !side_process::is_continued_by(mount)
         {}
         table.watchdog.store(0, SeqCst);
+        if !table.custody.end() {
+            return;
+        }
         read_gate::shut([group, second]);
         let word = if has_ended(connection) { None } else { stores.begin_word() };
         let mut files = table.files().peekable();

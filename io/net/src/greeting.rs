@@ -171,7 +171,8 @@ pub(crate) async fn call_named(
         None => Box::new(socket),
     });
     connection.peer.wire = wire;
-    let first_credential = hello.purpose.session().and(keys.as_ref()).and_then(|it| it.first);
+    let first_credential =
+        hello.purpose.session().and(keys.as_ref()).and_then(|it| it.first.get().copied());
     let about = About { release: Build::ours().name(), first_credential, ..hello.about };
     connection.send(&Hello { about, ..hello.clone() }).await?;
     // Our half of the handshake ends before the server has judged us, so this is where we hear.

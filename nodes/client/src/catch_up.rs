@@ -40,6 +40,14 @@ struct Flushes {
     through: u64,
 }
 
+impl Watched {
+    pub fn files(&self) -> Vec<Id> {
+        let mut files = Vec::from_iter(self.files.lock().keys().copied());
+        files.sort_unstable();
+        files
+    }
+}
+
 impl Driver {
     pub fn flushed_for_watchers(self: &Arc<Self>, id: Id, went_through: bool) {
         self.announce_after(id, self.announcement_pause());
@@ -110,8 +118,7 @@ impl Driver {
     }
 
     pub async fn announce_all(self: &Arc<Self>) -> Result<()> {
-        let mut files: Vec<Id> = self.watched.files.lock().keys().copied().collect();
-        files.sort_unstable();
+        let files = self.watched.files();
         try_join_all(files.into_iter().map(|id| self.announce(id))).await.map(drop)
     }
 }

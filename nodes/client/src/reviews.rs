@@ -24,18 +24,6 @@ pub(crate) struct Inheritance {
 }
 
 impl Client {
-    pub fn shares_its_place(&self) -> bool {
-        self.driver().inheritance.lock().is_shared
-    }
-
-    /// Whether another client in this one's place may have pages of the file that can be stored into.
-    pub async fn may_be_mapped_beside(&self, id: Id) -> bool {
-        self.shares_its_place()
-            && self.driver().rights.write
-            && self.getattr(id).await.is_ok()
-            && self.is_suspect(id)
-    }
-
     /// For when another client has come to this one's place, or has left it.
     pub fn share_its_place(&self, is_shared: bool) {
         let mut known = self.driver().inheritance.lock();

@@ -30,6 +30,15 @@ impl HandleTable {
         Ok(HandleTable { file: baton_fuse::memory_file()?, slots: SLOTS_IN_MEMORY })
     }
 
+    /// A table in memory, for an heir.
+    pub fn bequeath(&self) -> io::Result<Option<File>> {
+        (!self.outlives_the_mount()).then(|| self.file.try_clone()).transpose()
+    }
+
+    pub fn inherit(file: File) -> HandleTable {
+        HandleTable { file, slots: SLOTS_IN_MEMORY }
+    }
+
     pub fn on_disk(path: &Path) -> io::Result<HandleTable> {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;

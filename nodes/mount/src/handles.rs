@@ -31,6 +31,18 @@ impl<T> Handles<T> {
         HandleId(table.last)
     }
 
+    /// Under the number that another process has given it.
+    pub fn inherit(&self, handle: HandleId, node: NodeId, opened: T) {
+        let table = &mut *self.0.lock();
+        table.last = table.last.max(handle.0);
+        table.open.insert(handle, (node, Arc::new(opened)));
+        table.by_node.insert((node.0, handle.0));
+    }
+
+    pub fn with_numbers(&self) -> Vec<(HandleId, Arc<T>)> {
+        self.0.lock().open.iter().map(|(handle, (_, it))| (*handle, it.clone())).collect()
+    }
+
     pub fn get(&self, handle: HandleId) -> Result<Arc<T>> {
         Ok(self.0.lock().open.get(&handle).ok_or(Errno::BADF)?.1.clone())
     }

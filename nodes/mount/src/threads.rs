@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use baton_fuse::Unstarted;
+use baton_fuse::{PAUSE, Unstarted};
 use futures::future::{FutureExt, Map, join_all};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -63,7 +63,7 @@ impl Pool {
         let (runtime, (says, outcome)) = (Handle::current(), oneshot::channel());
         let call = move || {
             let _context = runtime.enter();
-            _ = says.send(call());
+            PAUSE.working(|| _ = says.send(call()));
         };
         match self {
             Pool::Own => on_a_new_thread(call),

@@ -27,7 +27,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::landing::Landing;
 use crate::lost_locks::{self, Row};
-use crate::mount::succession;
 use crate::mounts::{self, Mount};
 use crate::output::{self, Output};
 use crate::reach::{self, Reach};
@@ -183,14 +182,9 @@ async fn ask_about<T: DeserializeOwned>(
 ) -> anyhow::Result<Vec<T>> {
     let Landing { mount, identity, hint, names, .. } = Landing::of(path)?
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
-    let own = connect(&mount).await;
-    let mut streams =
-        vec![own.context("the mount's process does not answer; is it in this network namespace?")?];
-    if subject == Subject::OwnWrites {
-        for other in succession::others_of(&mount) {
-            streams.extend(connect(&other).await);
-        }
-    }
+    let stream = connect(&mount).await;
+    let mut stream =
+        stream.context("the mount's process does not answer; is it in this network namespace?")?;
     let start = PathBuf::from_iter(mount.top().iter().chain(&hint));
     let below = PathBuf::from_iter(start.iter().chain(names.iter().map(|it| &**it)));
     let [start, below] = [start, below].map(|it| it.into_os_string().into_encoded_bytes());
@@ -198,19 +192,16 @@ async fn ask_about<T: DeserializeOwned>(
     let (of_others, of_locks) = (subject == Subject::OthersWrites, subject == Subject::Locks);
     let question = Question { below, start: Some((start, ino)), acknowledge, of_others, of_locks };
     let refusal = "the mount gave no answer; only root and the user who mounted it may ask";
-    let mut files = Vec::new();
-    for mut stream in streams {
-        let mut answer = Vec::new();
-        let exchange = async {
-            stream.write_all(&serde_json::to_vec(&question)?).await?;
-            stream.shutdown().await?;
-            stream.read_to_end(&mut answer).await
-        };
-        exchange.await.context(refusal)?;
-        let listed: Option<Vec<serde_json::Value>> =
-            serde_json::from_slice(&answer).ok().context(refusal)?;
-        files.extend(listed.with_context(|| UnclearPath(path.into()))?);
-    }
+    let mut answer = Vec::new();
+    let exchange = async {
+        stream.write_all(&serde_json::to_vec(&question)?).await?;
+        stream.shutdown().await?;
+        stream.read_to_end(&mut answer).await
+    };
+    exchange.await.context(refusal)?;
+    let files: Option<Vec<serde_json::Value>> =
+        serde_json::from_slice(&answer).ok().context(refusal)?;
+    let files = files.with_context(|| UnclearPath(path.into()))?;
     // A mount that knows of no such subject tells of its writes.
     let files = files
         .into_iter()

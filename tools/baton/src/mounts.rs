@@ -26,7 +26,8 @@ pub fn this_machine(name: &str) -> anyhow::Result<Machine> {
 pub const NOTES: &str = "/run/baton";
 const TERMS: &str = ".terms";
 const VOLUME: &str = ".volume";
-const SUCCESSION: &str = ".succession";
+const PROCESS: &str = ".process";
+const SOCKET: &str = ".socket";
 const GENERATION: &str = ".generation";
 const INNER: &str = ".inner";
 
@@ -55,17 +56,8 @@ impl Mount {
         &self.device
     }
 
-    pub fn id(&self) -> u64 {
-        self.id
-    }
-
     pub fn is_ours(&self) -> bool {
         self.kind.ends_with(b".baton")
-    }
-
-    /// One that shows the same at the same path, though it may be in no table.
-    pub fn on_device(&self, device: String) -> Mount {
-        Mount { device, ..self.clone() }
     }
 
     /// Such as `ext4`.
@@ -93,11 +85,6 @@ impl Mount {
         self.fields()
             .nth(5)
             .is_some_and(|it| it.split(|c| *c == b',').any(|it| it == flag.as_bytes()))
-    }
-
-    /// Whether what is mounted in it propagates.
-    pub fn is_shared(&self) -> bool {
-        self.fields().skip(6).take_while(|it| *it != b"-").any(|it| it.starts_with(b"shared:"))
     }
 
     /// The user who made it.
@@ -158,9 +145,14 @@ impl Mount {
         note.strip_prefix(format!("{}\n", label.0).as_bytes()).map(Vec::from)
     }
 
-    /// The name of its [succession](crate::mount::succession).
-    pub fn succession(&self) -> Option<String> {
-        String::from_utf8(self.signed_note(SUCCESSION)?).ok()
+    /// The one that last began to serve it, if it can be replaced.
+    pub fn process(&self) -> Option<i32> {
+        String::from_utf8(self.signed_note(PROCESS)?).ok()?.parse().ok()
+    }
+
+    /// Where that process waits for a replacement.
+    pub fn socket(&self) -> PathBuf {
+        Path::new(NOTES).join(self.device.clone() + SOCKET)
     }
 
     /// That of its root's file handle.
@@ -213,8 +205,12 @@ impl Notes {
         }
     }
 
-    pub fn tell_of_succession(&self, name: &str) {
-        self.leave_signed(SUCCESSION, name.as_bytes());
+    pub fn socket(&self) -> PathBuf {
+        Path::new(NOTES).join(self.device() + SOCKET)
+    }
+
+    pub fn tell_of_process(&self) {
+        self.leave_signed(PROCESS, std::process::id().to_string().as_bytes());
     }
 
     pub fn tell_of_generation(&self, generation: u32) {
@@ -265,11 +261,6 @@ impl Table {
 
     pub fn inside(&self, outer: &Mount) -> impl Iterator<Item = &Mount> {
         self.0.iter().filter(|it| it.parent == outer.id && it.id != outer.id)
-    }
-
-    /// The mount on which this one lies, unless that is out of our sight.
-    pub fn parent_of(&self, mount: &Mount) -> Option<&Mount> {
-        self.get(mount.parent).filter(|it| it.id != mount.id)
     }
 
     /// The mount that lies on its root.

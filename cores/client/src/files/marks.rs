@@ -38,7 +38,7 @@ pub(super) struct Marking {
     /// Writes that it covers have been dropped.
     has_lost: bool,
     /// The last hold has ended with pages lent, so its record covers whatever was stored into them.
-    has_recorded_pages: bool,
+    pub has_recorded_pages: bool,
     exact_marks: u8,
     /// A mark for pages has been refused, so until then only a new fetch asks for one.
     pages_refused_until: Tick,

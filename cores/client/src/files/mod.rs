@@ -8,6 +8,7 @@ mod copy;
 mod expiry;
 mod file;
 mod flush;
+mod handover;
 mod hold;
 mod kept;
 mod loan;

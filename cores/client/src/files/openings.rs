@@ -5,6 +5,7 @@ use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Timest
 
 use super::file::Job;
 use super::{Files, Write};
+use crate::estate::{Cause, OpeningEstate};
 use crate::session::Session;
 use crate::{Access, Error, Generation, Handle, Ticket};
 
@@ -40,6 +41,48 @@ impl Opening {
     pub fn lost(&mut self, why: &Error) {
         self.has_lost = true;
         (self.fail_next_write, self.fail_next_sync) = (Some(why.clone()), Some(why.clone()));
+    }
+
+    pub fn bequeath(&self, session: &Session, handle: Handle) -> Option<OpeningEstate> {
+        let Opening {
+            id,
+            access,
+            generation,
+            has_written,
+            has_placed,
+            has_lost,
+            fails_reads,
+            ref fail_next_write,
+            ref fail_next_sync,
+        } = *self;
+        Some(OpeningEstate {
+            handle,
+            id: id?,
+            access,
+            generation,
+            permit: session.requests.permit_of((id?, handle)),
+            has_written,
+            has_placed,
+            has_lost,
+            fails_reads,
+            fail_next_write: fail_next_write.as_ref().map(Cause::of),
+            fail_next_sync: fail_next_sync.as_ref().map(Cause::of),
+        })
+    }
+
+    /// It has yet to be bound.
+    pub fn inherit(estate: &OpeningEstate) -> Opening {
+        Opening {
+            id: None,
+            access: estate.access,
+            generation: estate.generation,
+            has_written: estate.has_written,
+            has_placed: estate.has_placed,
+            has_lost: estate.has_lost,
+            fails_reads: estate.fails_reads,
+            fail_next_write: estate.fail_next_write.map(Cause::error),
+            fail_next_sync: estate.fail_next_sync.map(Cause::error),
+        }
     }
 
     /// Whether it was opened before the client last expired.

@@ -82,6 +82,11 @@ impl Watch {
             cover,
         }
     }
+
+    /// For a file that has been open for a time in which nothing is known to have covered it.
+    pub fn lapse(&mut self) {
+        self.covered_until = Tick(0);
+    }
 }
 
 impl File {

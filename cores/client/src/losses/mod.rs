@@ -5,6 +5,7 @@
 //! caller needs to know. It ends only when nothing is missing any more: the same bytes have been
 //! written again or cut off, or the file is gone. Or a person acknowledges it.
 
+mod handover;
 mod records;
 
 use std::collections::{BTreeMap, BTreeSet};

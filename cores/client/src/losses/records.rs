@@ -21,7 +21,7 @@ pub(super) struct Recorded {
     heard: u64,
     /// The version of each session's record that has been dealt with. Nothing is taken over twice, since
     /// it may have been mended or acknowledged.
-    versions: BTreeMap<baton_protocol::SessionId, u64>,
+    pub versions: BTreeMap<baton_protocol::SessionId, u64>,
 }
 
 /// When a review began. Its answer says nothing of what has happened since.

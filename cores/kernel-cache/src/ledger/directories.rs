@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use baton_protocol::{Inode, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use crate::errands::Version;
@@ -20,15 +21,17 @@ use crate::timing::MARGIN;
 /// So many requests with no change among them are worth a look at what the kernel has.
 const REQUESTS_FOR_A_LOOK: u32 = 4;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Directory {
     told: Version,
     /// The kernel may still have an earlier version.
     has_changed: bool,
     /// For the attributes, since the last change or look.
+    #[serde(skip)]
     requests: u32,
     last_timeout: Duration,
     /// A late thread may start a timeout just before the notice that would void it.
+    #[serde(skip)]
     may_run_until: Tick,
 }
 
@@ -43,6 +46,13 @@ impl Directory {
             (self.told, self.has_changed, self.requests) = (Version::of(inode), true, 0);
         }
         !self.has_changed
+    }
+
+    /// A notice has just ended the last timeout.
+    pub fn was_recalled(&mut self, now: Tick) {
+        if !self.last_timeout.is_zero() {
+            self.may_run_until = now + self.last_timeout + MARGIN;
+        }
     }
 
     pub fn promise(&mut self, timeout: Duration, until: Tick, now: Tick) {

@@ -12,6 +12,7 @@
 //! between the two lookups. The kernel would report success, or `ENOTEMPTY`, without asking us.
 
 use baton_protocol::{Entry, Inode};
+use serde::{Deserialize, Serialize};
 
 use super::{Change, Held, Ledger};
 use crate::node_id::NodeId;
@@ -19,7 +20,7 @@ use crate::places::Place;
 use crate::recall::Recall;
 
 /// What we know of the call that one thread is making.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Call {
     /// What it was told of the last two names that it asked for, the later one first.
     told: [Option<(Place, Option<NodeId>)>; 2],

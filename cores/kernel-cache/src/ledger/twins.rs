@@ -13,12 +13,13 @@
 
 use baton_client_core::Generation;
 use baton_protocol::Ino;
+use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use crate::node_id::NodeId;
 
 /// Who is using a node, and since when.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Users {
     descriptors: u32,
     /// The generation of the first of them, or `None` if the node is not in use.

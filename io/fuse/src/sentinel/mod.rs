@@ -12,6 +12,7 @@ mod sync_guard;
 mod trigger;
 
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
@@ -21,16 +22,20 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
+use self::sync_guard::SyncGuard;
 pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
 use crate::unstarted::Unstarted;
 use crate::wire::OWN_FILE;
-use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, side_process, sys};
+use crate::{
+    Custody, InodeProbe, Kernel, Operation, Reply, RequestId, own_file, side_process, sys,
+};
 
 pub(crate) struct Sentinel {
     kernel: Kernel,
     inode_probe: InodeProbe,
     device: Device,
+    guard: Option<SyncGuard>,
     /// Passes a `SyncFs` to the file system.
     pub ask: OnceLock<Box<dyn Fn(Reply) + Send + Sync>>,
     syncs: AtomicU64,
@@ -39,20 +44,18 @@ pub(crate) struct Sentinel {
 }
 
 impl Sentinel {
-    /// The file system must be mounted already, since mounting drops the device's pages.
     pub fn post(
         loop_device: File,
         Trigger(firings, backing): Trigger,
-        kernel: Kernel,
+        (kernel, custody): (Kernel, Custody),
         inode_probe: InodeProbe,
     ) -> Arc<Sentinel> {
         let (ask, syncs, error) = Default::default();
-        if let Err(error) = sync_guard::start(&loop_device, backing) {
+        let guard = sync_guard::start(&loop_device, backing, custody).inspect_err(|error| {
             tracing::warn!(%error, "if this mount dies, only the first sync after that will fail");
-        }
-        let device = Device(loop_device);
-        device.arm(None);
-        let sentinel = Arc::new(Sentinel { kernel, inode_probe, device, ask, syncs, error });
+        });
+        let (device, guard) = (Device(loop_device), guard.ok());
+        let sentinel = Arc::new(Sentinel { kernel, inode_probe, device, guard, ask, syncs, error });
         let posted = Arc::downgrade(&sentinel);
         // Firings come one at a time. But the thread of one may be the last to use the mount or the
         // device, and letting go of those waits for the next firing. So each gets its own thread.
@@ -62,6 +65,17 @@ impl Sentinel {
             }
         });
         sentinel
+    }
+
+    /// The file system must be mounted already, since mounting drops the device's pages.
+    pub fn arm(&self) {
+        self.device.arm(None);
+    }
+
+    /// The loop device, and the connection that serves its file.
+    pub fn bequeath(&self) -> io::Result<[OwnedFd; 2]> {
+        let guard = self.guard.as_ref().ok_or(Errno::SRCH)?;
+        Ok([self.device.0.try_clone()?.into(), guard.lend_backing()?])
     }
 
     fn handle(&self, firing: Firing) {

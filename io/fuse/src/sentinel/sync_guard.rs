@@ -11,18 +11,18 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{getpid, getppid};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, getppid, pidfd_getfd, pidfd_open};
 
 use super::trigger::{BLOCK, page_after};
 use crate::handshake::BUFFER;
 use crate::request::opcode;
-use crate::{Kernel, side_process};
+use crate::{Custody, Kernel, side_process};
 
 /// How often it looks whether we have died, and whether the mount has gone. A sync waits meanwhile.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// `backing` is a clone of the connection that serves the device's file. The device must be mounted.
-pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
+pub(super) fn start(device: &File, backing: OwnedFd, custody: Custody) -> io::Result<SyncGuard> {
     let (parent, mut buffer) = (getpid(), vec![0; BUFFER]);
     rustix::io::ioctl_fionbio(&backing, true)?;
     let descriptors = [device.as_fd(), backing.as_fd()];
@@ -39,6 +39,9 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
         while is_mounted() && getppid() == Some(parent) {
             let _ = poll(&mut [], Some(&LOOK_EVERY));
         }
+        if is_mounted() && !custody.end() {
+            return;
+        }
         // We may have died between a write and dirtying the next page.
         if is_mounted() {
             arm(device, None);
@@ -46,7 +49,18 @@ pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
         while is_mounted() && fail_next_request(device, backing, &mut buffer).is_ok() {}
     })?;
     side_process::shelter(sync_guard);
-    std::thread::Builder::new().spawn(move || side_process::wait_for(sync_guard)).map(drop)
+    let process = pidfd_open(sync_guard, PidfdFlags::empty());
+    std::thread::Builder::new().spawn(move || side_process::wait_for(sync_guard))?;
+    Ok(SyncGuard(process?))
+}
+
+pub(super) struct SyncGuard(OwnedFd);
+
+impl SyncGuard {
+    /// We keep no such descriptor with our others, since closing those may wait for that connection to end.
+    pub fn lend_backing(&self) -> io::Result<OwnedFd> {
+        Ok(pidfd_getfd(&self.0, 1, PidfdGetfdFlags::empty())?)
+    }
 }
 
 fn arm(device: BorrowedFd, after: Option<u64>) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::{Operation, Piece, own_file};
+use crate::{Operation, Piece, own_file, sys};
 
 /// The mount's block size. Writing a whole block reads nothing first.
 pub(super) const BLOCK: usize = 4096;
@@ -30,13 +30,24 @@ impl Trigger {
     /// Also returns the file that must be behind the loop device.
     pub fn new() -> io::Result<(File, Trigger)> {
         let (fire, firings) = mpsc::channel();
-        let (backing, clone) = own_file::in_a_file_system_of_its_own(None, move |operation| {
-            let Operation::Write(Piece { offset, .. }) = *operation else { return Ok(()) };
-            let (outcome, told) = mpsc::channel();
-            let _ = fire.send(Firing { offset, outcome });
-            told.recv().unwrap_or(Err(Errno::IO))
-        })?;
+        let (backing, clone) = own_file::in_a_file_system_of_its_own(None, admit_by(fire))?;
         Ok((backing, Trigger(firings, clone)))
+    }
+
+    /// For a device whose file another process has been serving by this connection.
+    pub fn inherit(connection: OwnedFd) -> io::Result<Trigger> {
+        let (fire, firings) = mpsc::channel();
+        own_file::inherit(&connection, admit_by(fire))?;
+        Ok(Trigger(firings, sys::clone_connection(&connection)?))
+    }
+}
+
+fn admit_by(fire: Sender<Firing>) -> impl FnMut(&Operation) -> Result<(), Errno> {
+    move |operation| {
+        let Operation::Write(Piece { offset, .. }) = *operation else { return Ok(()) };
+        let (outcome, told) = mpsc::channel();
+        let _ = fire.send(Firing { offset, outcome });
+        told.recv().unwrap_or(Err(Errno::IO))
     }
 }
 

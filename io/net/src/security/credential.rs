@@ -35,7 +35,29 @@ struct Shared {
     file: Option<(PathBuf, tokio::sync::Mutex<String>)>,
 }
 
+/// What servers know a session's credential by.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct Serials {
+    first: u64,
+    latest: u64,
+}
+
 impl Credential {
+    pub fn serials(&self) -> Serials {
+        let keys = self.keys();
+        let latest = keys.holder.serial;
+        Serials { first: keys.first.get().copied().unwrap_or(latest), latest }
+    }
+
+    /// For going on with another process's session. Returns false unless this is that credential, or renews it.
+    #[must_use]
+    pub fn follow(&self, Serials { first, latest }: Serials) -> bool {
+        let keys = self.keys();
+        let renews = u32::try_from(latest).is_ok_and(|it| keys.holder.renews.contains(it));
+        (keys.holder.serial == latest || renews)
+            && (keys.holder.serial == first || *keys.first.get_or_init(|| first) == first)
+    }
+
     pub fn from_environment() -> Result<Option<Credential>, Error> {
         let file = std::env::var_os(VARIABLE).filter(|file| !file.is_empty());
         file.map(|file| Credential::read(file.as_ref())).transpose()
@@ -153,7 +175,7 @@ fn renewal_of(old: &Keys, pem: &str) -> Result<Option<Keys>, String> {
     } else if new.holder.serial == serial {
         return Ok(None);
     } else if u32::try_from(serial).is_ok_and(|it| new.holder.renews.contains(it)) {
-        new.first = old.first.or(Some(serial));
+        new.first = old.first.get().copied().unwrap_or(serial).into();
     } else if (old.holder.role, new.holder.role) != (Role::Server, Role::Server) {
         return Err(format!(
             "it does not renew @{serial}. Issue one with the same name, role, users, groups and volumes, \

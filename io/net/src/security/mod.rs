@@ -14,7 +14,7 @@ mod session;
 
 pub use admission::Admission;
 pub use authority::{Authority, AuthorityError, Issued};
-pub use credential::{Credential, VARIABLE};
+pub use credential::{Credential, Serials, VARIABLE};
 pub use role::Role;
 pub use session::SessionSecret;
 

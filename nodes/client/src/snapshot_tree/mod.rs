@@ -17,6 +17,7 @@ use baton_protocol::{Entry, Error as Refusal, Id, Ino, Inode, Kind, Layout, Name
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use self::names::Page;
 pub use self::names::PastName;
@@ -33,7 +34,7 @@ const LAYOUTS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// An inode in one snapshot. A volume's id in era zero stands for its `.snapshot`.
 type Version = (Id, Era);
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PastNode {
     /// The upper cache knows it by this, which is the same on every mount.
     pub number: Ino,
@@ -47,6 +48,7 @@ pub struct PastNode {
     /// The user `nobody` may search every directory on the way here from the snapshot's top.
     is_reached_by_nobody: bool,
     /// Where its last long read ended.
+    #[serde(skip)]
     read_to: Arc<AtomicU64>,
 }
 
@@ -76,6 +78,10 @@ impl PastNode {
     }
 }
 
+/// The nodes that the upper cache knows, as a mount leaves them to its heir.
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotsEstate(FxHashMap<Ino, (PastNode, u64)>);
+
 pub struct SnapshotTree {
     client: Client,
     nobody: Identities,
@@ -92,7 +98,7 @@ pub struct SnapshotTree {
 /// Programs are shown a shift that follows from the snapshot's name. Those that compare two snapshots thus never take
 /// two versions for one file. And to an incremental backup, a snapshot that is taken again under its old name has the
 /// same files as before.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Shift(u64);
 
 impl Shift {
@@ -128,6 +134,14 @@ impl SnapshotTree {
             pages: LruCache::new(PAGES_KEPT).into(),
             layouts: LruCache::new(LAYOUTS_KEPT).into(),
         }
+    }
+
+    pub fn bequeath(&self) -> SnapshotsEstate {
+        SnapshotsEstate(self.nodes.lock().clone())
+    }
+
+    pub fn inherit(&self, estate: SnapshotsEstate) {
+        *self.nodes.lock() = estate.0;
     }
 
     pub fn has_number(number: u64) -> bool {

@@ -12,13 +12,14 @@ use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 
 /// The [`field`] that says whether a thread runs or sleeps.
 pub(super) const STATE: usize = 3;
 const STARTED: usize = 22;
 
 /// In the ticks since the machine's start by which `/proc` dates a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
 impl Moment {

@@ -13,34 +13,59 @@ use tokio::sync::SetOnce;
 
 /// The requests that could not be answered at once. The kernel's threads bound their number.
 #[derive(Default)]
-pub struct Signals(Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>);
+pub struct Signals(Mutex<FxHashMap<RequestId, Arc<Heard>>>);
+
+#[derive(Default)]
+struct Heard {
+    interrupt: SetOnce<()>,
+    /// The mount is pausing for a handover.
+    pause: SetOnce<()>,
+}
 
 /// Listens for the interrupt of one request, until it is dropped.
 pub struct Listener {
     signals: Arc<Signals>,
     request: RequestId,
-    interrupt: Arc<SetOnce<()>>,
+    heard: Arc<Heard>,
 }
 
 impl Signals {
     pub fn listen(self: &Arc<Self>, request: RequestId) -> Listener {
-        let interrupt = Arc::<SetOnce<()>>::default();
-        let earlier = self.0.lock().insert(request, interrupt.clone());
+        let heard = Arc::<Heard>::default();
+        let earlier = self.0.lock().insert(request, heard.clone());
         assert!(earlier.is_none(), "a request has one listener");
-        Listener { signals: self.clone(), request, interrupt }
+        Listener { signals: self.clone(), request, heard }
     }
 
     /// Returns whether anybody was listening. If not, the interrupt has overtaken its request or
     /// missed its answer.
     #[must_use]
     pub fn interrupt(&self, request: RequestId) -> bool {
-        self.0.lock().get(&request).map(|interrupt| interrupt.set(())).is_some()
+        self.0.lock().get(&request).map(|it| it.interrupt.set(())).is_some()
+    }
+
+    pub fn pause_all(&self) {
+        self.0.lock().values().for_each(|it| _ = it.pause.set(()));
     }
 }
 
 impl Listener {
     pub async fn until_interrupted(&self) {
-        self.interrupt.wait().await;
+        self.heard.interrupt.wait().await;
+    }
+
+    pub async fn until_interrupted_or_paused(&self) {
+        tokio::select! {
+            _ = self.heard.interrupt.wait() => {}
+            _ = self.heard.pause.wait() => {}
+        }
+    }
+
+    /// Stops listening, and returns whether a pause has come and no interrupt.
+    pub fn end_for_a_pause(self) -> bool {
+        let heard = self.heard.clone();
+        drop(self);
+        heard.pause.initialized() && !heard.interrupt.initialized()
     }
 }
 

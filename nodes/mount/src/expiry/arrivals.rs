@@ -28,9 +28,14 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(caches: Arc<Caches>) -> Arc<Arrivals> {
-        let (generation, caught_up) = (0.into(), Generation(0).into());
+    pub fn new(caches: Arc<Caches>, first: Generation) -> Arc<Arrivals> {
+        let (generation, caught_up) = (first.0.into(), first.into());
         Arc::new(Arrivals { caches, held_back: HeldBack::new(), generation, caught_up })
+    }
+
+    /// Whether no request from before this generation can be left in the kernel's queue.
+    pub fn has_caught_up_with(&self, generation: Generation) -> bool {
+        self.caught_up.try_lock().is_ok_and(|it| *it == generation)
     }
 
     /// For the request that is about to be read.

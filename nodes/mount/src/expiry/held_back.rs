@@ -18,6 +18,7 @@ use baton_client::Generation;
 use baton_fuse::{Caller, Operation};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::caller::processes::{self, Activity, Moment, call_of};
 use crate::caller::running::{is_between_calls, may_wait_for_fuse};
@@ -54,6 +55,15 @@ struct Look {
     notes: Mutex<FxHashMap<u32, Note>>,
 }
 
+/// The threads that may still be in a call from before the last expiry, each with that call if it is known.
+#[derive(Serialize, Deserialize)]
+pub struct HeldBackEstate {
+    before: Generation,
+    after: Generation,
+    since: Moment,
+    threads: Vec<(u32, Option<String>)>,
+}
+
 pub struct HeldBack {
     /// Threads that have sent requests, each in the place that its number gives.
     callers: Box<[AtomicU32]>,
@@ -64,6 +74,24 @@ impl HeldBack {
     pub fn new() -> HeldBack {
         let callers = (0..CALLERS_REMEMBERED).map(|_| AtomicU32::new(0)).collect();
         HeldBack { callers, look: Mutex::default() }
+    }
+
+    pub fn bequeath(&self) -> Option<HeldBackEstate> {
+        let look = self.look.lock().clone()?;
+        let threads =
+            look.notes.lock().clone().into_iter().filter_map(|(thread, note)| match note {
+                Note::HeldUp(call) => Some((thread, call)),
+                Note::Past => None,
+            });
+        let Look { before, after, since, .. } = *look;
+        Some(HeldBackEstate { before, after, since, threads: threads.collect() })
+    }
+
+    pub fn inherit(&self, HeldBackEstate { before, after, since, threads }: HeldBackEstate) {
+        let notes = threads.into_iter().map(|(thread, call)| (thread, Note::HeldUp(call)));
+        let look = Arc::new(Look { before, after, since, notes: Mutex::new(notes.collect()) });
+        *self.look.lock() = Some(look.clone());
+        tokio::spawn(look.watch());
     }
 
     pub fn remember(&self, caller: u32) {

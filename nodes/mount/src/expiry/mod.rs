@@ -25,6 +25,7 @@ use baton_protocol::Tick;
 use parking_lot::Mutex;
 
 pub use self::arrivals::Arrivals;
+pub use self::held_back::HeldBackEstate;
 use crate::caller;
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile, access};

@@ -39,6 +39,15 @@ impl Deadlines {
         let posts = Mutex::new((deputy, FxHashMap::default()));
         Deadlines { lead: read_lease / LEADS_PER_LEASE, posts, gate, rule: Arc::default() }
     }
+
+    /// While the result lasts the deputy gets no sign of life, and so acts.
+    pub(super) fn stand_still(&self) -> impl Sized {
+        self.posts.lock()
+    }
+
+    pub(super) fn give_sign_of_life(&self) {
+        self.posts.lock().0.give_sign_of_life();
+    }
 }
 
 impl Files {

@@ -48,6 +48,10 @@ impl Erasures {
         async move { _ = end.changed().await }
     }
 
+    pub fn have_ended(&self) -> bool {
+        self.calls.lock().is_empty()
+    }
+
     /// A request has arrived for which the kernel holds the inode's lock.
     pub fn heard_with_the_lock(&self, node: NodeId) {
         self.calls.lock().remove(&node);

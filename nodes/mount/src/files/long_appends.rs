@@ -128,6 +128,10 @@ impl LongAppends {
         }
     }
 
+    pub fn have_ended(&self) -> bool {
+        self.calls.lock().is_empty()
+    }
+
     /// Another kind of request has arrived for which the kernel holds the inode's lock.
     pub fn heard_with_the_lock(&self, node: NodeId) {
         self.calls.lock().remove(&node);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_client::{Access, Attr};
+use baton_client::Attr;
 use baton_fuse::{Caller, Errno, HandleId, NodeId};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
@@ -60,19 +60,6 @@ impl Files {
         Err(Errno::IO.into())
     }
 
-    /// Programs count on one memory for each path, also while a mount that has been replaced still runs. Only one
-    /// mount at a time is lent a file's pages, so a reader takes its turn as if it could store. Returns whether it must.
-    async fn borrow_if_mapped_beside(&self, open: &OpenFile) -> Result<bool> {
-        let id = open.file.id();
-        let must = self.abilities.maps_direct_files && self.client.may_be_mapped_beside(id).await;
-        if must && !open.is_writable() && open.borrower.get().is_none() {
-            let writer = self.client.open(id, Access::Write);
-            writer.get_permit().await?;
-            _ = open.borrower.set((self.mappings.open(open.node), writer));
-        }
-        Ok(must)
-    }
-
     /// Reads what the kernel will keep as pages.
     pub async fn fetch(
         &self,
@@ -87,9 +74,9 @@ impl Files {
             (Fetching::start(&self.caches, node, asked.clone(), thread), false);
         let keep_originals = self.mappings.begin_fetch(node, asked.clone()).await;
         loop {
-            self.borrow_if_mapped_beside(open).await?;
             // Whichever handle fetches a page, a mapping of another can store into it.
             if self.borrows_pages(node) {
+                self.rest_during_a_pause().await;
                 tokio::select! {
                     biased;
                     lent = self.client.prepare_to_map(open.file.id()) => lent?,
@@ -186,9 +173,6 @@ impl Files {
         (caller, flags): (Caller, i32),
     ) -> Result<Vec<Bytes>> {
         self.refuse_if_position_is_lost(open, caller.thread, flags).await?;
-        if self.borrow_if_mapped_beside(open).await? {
-            self.client.await_next_loan(open.file.id()).await?;
-        }
         let mut mapped = self.mappings.ever_mapped();
         if !mapped.is_empty() && stacks::works_for_a_ring(caller.thread).await {
             self.rule_out_buffer_in(std::mem::take(&mut mapped), caller.thread).await?;

@@ -31,6 +31,7 @@ use tokio::time::timeout;
 pub use self::fetches::{Fetching, drop_around};
 use self::pages::Try;
 use self::trial::Trial;
+pub use self::trial::TrialEstate;
 use crate::convert::Result;
 use crate::threads::{Outcome, Pool};
 
@@ -60,7 +61,7 @@ pub struct Caches {
     /// Notified whenever a chore has got further.
     woken: Notify,
     pub trial: Trial,
-    root_is_shown: OnceCell<()>,
+    pub root_is_shown: OnceCell<()>,
     /// Notified whenever the kernel is known to have taken in an answer that set a size.
     settled: Notify,
     /// The tries that are still waiting for the kernel.

@@ -11,6 +11,7 @@ use baton_fuse::{Errno, NodeId, Notice, this_thread};
 use baton_kernel_cache::Naming;
 use baton_kernel_cache::duties::Position;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::Caches;
 use crate::caller::stacks;
@@ -32,7 +33,24 @@ pub struct Trial {
     notices_miss_locks: AtomicBool,
 }
 
+/// What a trial has found, but for the ledger's part.
+#[derive(Serialize, Deserialize)]
+pub struct TrialEstate {
+    reads_stacks: bool,
+    notices_miss_locks: bool,
+}
+
 impl Trial {
+    pub fn bequeath(&self) -> TrialEstate {
+        let reads_stacks = self.reads_stacks.load(SeqCst);
+        TrialEstate { reads_stacks, notices_miss_locks: self.notices_miss_locks() }
+    }
+
+    pub fn inherit(&self, estate: TrialEstate) {
+        self.reads_stacks.store(estate.reads_stacks, SeqCst);
+        self.notices_miss_locks.store(estate.notices_miss_locks, SeqCst);
+    }
+
     pub fn is_on(&self, thread: u32) -> bool {
         thread != 0 && self.thread.load(SeqCst) == thread
     }
@@ -89,18 +107,26 @@ fn ever(succeeds: impl Fn() -> bool) -> bool {
 impl Caches {
     /// Tries the kernel, and from then on gives it long names if it can take them. It blocks, and others
     /// must be serving requests.
-    pub fn choose_naming(&self, expires_names: bool) -> Result<(), &'static str> {
+    pub fn choose_naming(&self, expires_names: bool) {
         let reads_stacks = ever(|| self.stacks_show_who_has_the_lock());
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
         self.trial.notices_miss_locks.store(!self.notices_find_absent_names(), SeqCst);
-        if !expires_names || self.trial.notices_miss_locks() {
-            return Err("cannot be told safely that a name has expired");
-        } else if !(reads_stacks && ever(|| self.stacks_show_who_waits())) {
-            return Err("has stacks that do not tell a path walk from a lock's holder");
+        let is_safe = expires_names && !self.trial.notices_miss_locks() && reads_stacks;
+        if is_safe && ever(|| self.stacks_show_who_waits()) {
+            tracing::info!("the kernel will keep names until they are revoked");
+            self.ledger().naming = Naming::Long;
         }
-        tracing::info!("the kernel will keep names until they are revoked");
-        self.ledger().naming = Naming::Long;
-        Ok(())
+    }
+
+    /// What the kernel lacks, if it is given no long names.
+    pub fn obstacle_to_long_names(&self, expires_names: bool) -> Option<&'static str> {
+        match self.ledger().naming {
+            Naming::Long => None,
+            _ if !expires_names || self.trial.notices_miss_locks() => {
+                Some("cannot be told safely that a name has expired")
+            }
+            _ => Some("has stacks that do not tell a path walk from a lock's holder"),
+        }
     }
 
     /// A `mkdir` is a path walk before its lookup, and the lock's holder after it.

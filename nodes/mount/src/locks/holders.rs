@@ -1,6 +1,7 @@
 //! The locks that this mount's programs have been granted and have not given up, whether they are held or lost.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +12,10 @@ use baton_net::clock::tick as now;
 use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::register::{Device, Entry, Place, Register, Slot, Standing};
+use super::register::{Device, Entry, Place, Register, RegisterEstate, Slot, Standing};
 use super::roll::Roll;
 use super::spans::Spans;
 
@@ -29,6 +31,7 @@ pub(super) struct Taken {
 }
 
 /// What one owner holds of one file, or believes that it does.
+#[derive(Clone, Serialize, Deserialize)]
 struct Granted {
     entry: Entry,
     ranges: Spans,
@@ -77,13 +80,47 @@ struct State {
     register: Register,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct HoldersEstate {
+    held: FxHashMap<u64, Vec<Granted>>,
+    lost: FxHashMap<u64, Vec<Granted>>,
+    register: RegisterEstate,
+}
+
 impl Holders {
     pub fn new(place: Place) -> Holders {
-        let (device, (held, lost, exclusive, copy_of_lost)) = (place.device, Default::default());
-        let (generation, register) = (Generation(0), Register::new(place));
-        let state = State { generation, held, lost, exclusive, copy_of_lost, register };
+        Holders::of(place.device, Register::new(place), Default::default())
+    }
+
+    fn of(
+        device: Device,
+        register: Register,
+        [held, lost]: [FxHashMap<u64, Vec<Granted>>; 2],
+    ) -> Holders {
+        let all = held.iter().flat_map(|(ino, all)| all.iter().map(move |it| (*ino, it)));
+        let exclusive = all.filter_map(|(ino, it)| Holding::of(&it.entry, ino)).collect();
+        let generation = register.standing().generation;
+        let state = State { generation, held, lost, exclusive, copy_of_lost: None, register };
         let (announcing, news) = Default::default();
         Holders { device, state: Mutex::new(state), announcing, news }
+    }
+
+    /// The register is not written during `offer`.
+    pub(super) fn bequeath<T>(&self, offer: impl FnOnce(HoldersEstate, Vec<&File>) -> T) -> T {
+        let state = self.state.lock();
+        let (register, files) = state.register.bequeath();
+        offer(
+            HoldersEstate { held: state.held.clone(), lost: state.lost.clone(), register },
+            files.collect(),
+        )
+    }
+
+    pub(super) fn inherit(
+        place: Place,
+        HoldersEstate { held, lost, register }: HoldersEstate,
+        files: &mut impl Iterator<Item = File>,
+    ) -> Holders {
+        Holders::of(place.device, Register::inherit(place, register, files), [held, lost])
     }
 
     /// Keeps the register as sure of our locks as the client is. Never returns.

@@ -14,6 +14,7 @@ use baton_fuse::Label;
 use baton_net::clock::tick as now;
 use baton_protocol::{LockKind, Tick};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::register::{self, Device, Entry, Place, Reach, Standing};
@@ -43,14 +44,69 @@ struct Known {
     owes_expiry: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct NeighboursEstate {
+    all: Vec<NeighbourEstate>,
+    sure_until: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NeighbourEstate {
+    device: Device,
+    label: Option<u64>,
+    precedes_us: bool,
+    losses: u64,
+    written_off_at: Option<u64>,
+}
+
 impl Neighbours {
+    /// `None` while our client has yet to expire for a loss.
+    pub fn bequeath(&self) -> Option<NeighboursEstate> {
+        let known = self.known.lock();
+        let all = known.all.iter().map(|it| {
+            let Memory { precedes_us, losses, written_off_at } = *it.memory.lock();
+            let (label, written_off_at) = (it.label.map(|it| it.0), written_off_at.map(|it| it.0));
+            NeighbourEstate { device: it.device, label, precedes_us, losses, written_off_at }
+        });
+        let estate = NeighboursEstate { all: all.collect(), sure_until: known.sure_until.0 };
+        (!known.owes_expiry).then_some(estate)
+    }
+
+    /// What has been lost since the other process last looked is news, and so is the end of one that had locks.
+    pub fn inherit(&self, NeighboursEstate { mut all, sure_until }: NeighboursEstate) {
+        let known = &mut *self.known.lock();
+        for neighbour in &known.all {
+            let label = neighbour.label.map(|it| it.0);
+            let memory = &mut *neighbour.memory.lock();
+            match all.extract_if(.., |it| (it.device, it.label) == (neighbour.device, label)).next()
+            {
+                Some(NeighbourEstate { precedes_us, losses, written_off_at, .. }) => {
+                    *memory =
+                        Memory { precedes_us, losses, written_off_at: written_off_at.map(Tick) };
+                }
+                None if matches!(neighbour.notes, Notes::Register(_)) => {
+                    *memory = Memory::default()
+                }
+                None => {}
+            }
+        }
+        known.sure_until = Tick(sure_until);
+        known.owes_expiry = !all.is_empty() && known.sure_until != Standing::FOR_EVER;
+        if known.owes_expiry {
+            self.loss.notify_one();
+        }
+    }
+
     pub fn new(place: Place) -> Neighbours {
         let is_foreign = |(device, label): &(Device, Label)| {
             Some(*label) != place.label && !place.is_shared_with(*device, *label)
         };
         let foreign = place.label.into_iter().flat_map(Label::in_same_place).filter(is_foreign);
         let mut all = Vec::from_iter(foreign.map(|(device, label)| {
-            let token = processes::memory_file_of(label.process(), &register::token_name(label));
+            // It may have been handed over since it got its label.
+            let (name, first) = (register::token_name(label), [label.process()].into_iter());
+            let token =
+                first.chain(processes::all()).find_map(|it| processes::memory_file_of(it, &name));
             let notes = Notes::OutOfReach { token, presumed: OnceLock::new() };
             Neighbour::new(device, Some(label), notes, Reach::Everybody)
         }));

@@ -14,6 +14,7 @@ use baton_client::Generation;
 use baton_fuse::{Label, NodeId};
 use baton_protocol::{Id, LockKind, Machine, Tick};
 use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
 
 use super::spans::Outline;
 use crate::caller::processes;
@@ -152,15 +153,20 @@ impl Standing {
         {
             bytes = again;
         }
-        let [has_lost, until, generation, version, has_exclusive, losses] = decode(&bytes);
-        Ok(Standing {
+        Ok(Standing::of_words(decode(&bytes)))
+    }
+
+    fn of_words(
+        [has_lost, until, generation, version, has_exclusive, losses]: [u64; 6],
+    ) -> Standing {
+        Standing {
             has_lost: has_lost == 1,
             sure_until: Tick(until),
             generation: Generation(generation),
             version,
             has_exclusive: has_exclusive == 1,
             losses,
-        })
+        }
     }
 
     /// Once all locks of this generation are lost.
@@ -169,19 +175,21 @@ impl Standing {
         Standing { sure_until: Standing::FOR_EVER, has_exclusive: false, losses, ..self }
     }
 
-    fn write(self, register: &File) -> io::Result<()> {
+    fn words(self) -> [u64; 6] {
         let Standing { has_lost, sure_until, generation, version, has_exclusive, losses } = self;
-        let words =
-            [has_lost.into(), sure_until.0, generation.0, version, has_exclusive.into(), losses];
-        register.write_all_at(&encode(words), STANDING as u64)
+        [has_lost.into(), sure_until.0, generation.0, version, has_exclusive.into(), losses]
+    }
+
+    fn write(self, register: &File) -> io::Result<()> {
+        register.write_all_at(&encode(self.words()), STANDING as u64)
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Slot(u64);
 
 /// What one owner has locked of one file.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub node: NodeId,
     /// `None` if the lock is only presumed, since its mount's register is out of reach.
@@ -326,7 +334,39 @@ pub struct Register {
     has_ended: bool,
 }
 
+/// With it go the register's file and its token, as far as there are any. Both stay locked.
+#[derive(Serialize, Deserialize)]
+pub struct RegisterEstate {
+    standing: [u64; 6],
+    slots: u64,
+    free: Vec<Slot>,
+    has_file: bool,
+    has_token: bool,
+}
+
 impl Register {
+    pub fn bequeath(&self) -> (RegisterEstate, impl Iterator<Item = &File>) {
+        let estate = RegisterEstate {
+            standing: self.standing.words(),
+            slots: self.slots,
+            free: self.free.clone(),
+            has_file: self.file.is_some(),
+            has_token: self.token.is_some(),
+        };
+        (estate, self.file.iter().chain(&self.token))
+    }
+
+    /// This writes nothing.
+    pub fn inherit(
+        place: Place,
+        RegisterEstate { standing, slots, free, has_file, has_token }: RegisterEstate,
+        files: &mut impl Iterator<Item = File>,
+    ) -> Register {
+        let [file, token] = [has_file, has_token].map(|it| it.then(|| files.next()).flatten());
+        let standing = Standing::of_words(standing);
+        Register { place, file, standing, slots, free, token, has_ended: false }
+    }
+
     pub fn new(place: Place) -> Register {
         let _ = fs::remove_file(place.path(place.device, "locks"));
         let standing = Standing::EMPTY;

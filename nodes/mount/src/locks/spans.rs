@@ -1,8 +1,9 @@
 //! The bytes of a file that one owner has locked, and how.
 
 use baton_protocol::{Lock, LockMode};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Span {
     first: u64,
     last: u64,
@@ -10,11 +11,11 @@ struct Span {
 }
 
 /// In order, and without overlaps.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spans(Vec<Span>);
 
 /// The least single lock that covers them all.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outline {
     pub first: u64,
     pub last: u64,

@@ -10,6 +10,7 @@ use baton_net::clock::tick as now;
 use baton_protocol::{Entry, Id, Ino, Kind, Name, NameHash};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Listed, Names, in_directory};
 use crate::convert::Result;
@@ -31,7 +32,33 @@ pub struct OpenDirectory {
     shown_owner: Mutex<Option<(u32, u32)>>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct DirectoryEstate {
+    number: HandleId,
+    node: NodeId,
+    is_a_users: bool,
+}
+
 impl Names {
+    /// A listing goes on from its cookie.
+    pub fn bequeath(&self) -> Vec<DirectoryEstate> {
+        let all = self.directories.with_numbers().into_iter();
+        all.map(|(number, it)| DirectoryEstate { number, node: it.node, is_a_users: it.is_a_users })
+            .collect()
+    }
+
+    pub fn inherit_directories(&self, directories: Vec<DirectoryEstate>) {
+        for DirectoryEstate { number, node, is_a_users } in directories {
+            let (page, shown_owner) = Default::default();
+            self.directories.inherit(
+                number,
+                node,
+                OpenDirectory { node, page, is_a_users, shown_owner },
+            );
+            self.gate_if_removed(node);
+        }
+    }
+
     pub fn open_dir(&self, node: NodeId, opener: Caller) -> HandleId {
         let (page, shown_owner) = Default::default();
         let open = OpenDirectory { node, page, is_a_users: opener.uid != 0, shown_owner };

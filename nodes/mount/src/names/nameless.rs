@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Access, Client, File};
-use baton_fuse::{NodeId, Notice};
+use baton_client::{Access, Client, File, Handle};
+use baton_fuse::{NodeId, Notice, PAUSE};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Tick};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -27,7 +28,20 @@ pub struct Nameless {
     kept: Mutex<FxHashMap<Id, File>>,
 }
 
+/// The files of recent removals, and those that are kept.
+pub type NamelessEstate = (Vec<Id>, Vec<(Id, Handle)>);
+
 impl Nameless {
+    pub fn bequeath(&self) -> NamelessEstate {
+        let removed = self.removals.lock().iter().map(|(_, id)| *id).collect();
+        (removed, self.kept.lock().values().map(|it| (it.id(), it.handle())).collect())
+    }
+
+    pub fn inherit(&self, client: &Client, (removed, kept): NamelessEstate) {
+        removed.into_iter().for_each(|id| self.lost_a_name(id));
+        self.kept.lock().extend(kept.into_iter().map(|(id, it)| (id, client.reopen(id, it))));
+    }
+
     pub fn lost_a_name(&self, id: Id) {
         if !id.is_directory() {
             self.removals.lock().push_back((now(), id));
@@ -48,10 +62,13 @@ impl Nameless {
                 self.has_removals.notified().await;
             }
             sleep(lease / 2).await;
+            let work = Arc::new(PAUSE.work());
             let is_due = |(at, _): &mut (Tick, Id)| *at + lease / 2 <= now();
             while let Some((_, id)) = { self.removals.lock().pop_front_if(is_due) } {
                 if let Some(node) = { caches.ledger().node(id) } {
-                    tokio::spawn(self.clone().open(client.clone(), caches.clone(), node, id));
+                    let (open, work) =
+                        (self.clone().open(client.clone(), caches.clone(), node, id), work.clone());
+                    tokio::spawn(open.map(|()| drop(work)));
                 }
             }
         }

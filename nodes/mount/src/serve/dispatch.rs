@@ -10,29 +10,10 @@ use super::answer::Answer;
 use super::{FLUSHED_LOSS_STAMP, FileSystem, LOSS_STAMP, outsiders, untold_losses};
 use crate::caller::Listener;
 use crate::convert::{self, Failure, Result, name};
-use crate::options::Inquiry;
 use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
 
 impl FileSystem {
-    /// For this mount's own writes. Returns its stamp.
-    pub async fn answer_alone(&self, inquiry: Inquiry) -> Result<String> {
-        if inquiry != Inquiry::Stamp {
-            self.files.collect_stores_for_sync().await?;
-        }
-        match inquiry {
-            Inquiry::Sync => self.client.sync_own().await?,
-            Inquiry::FlushedStamp => self.client.store_and_show_all().await?,
-            Inquiry::Stamp => {}
-        }
-        Ok(self.client.loss_stamp())
-    }
-
-    async fn ask_succession(&self, inquiry: Inquiry, own: String) -> Result<String> {
-        let Some(succession) = &self.succession else { return Ok(own) };
-        Ok(succession.inquire(inquiry, own).await?)
-    }
-
     /// This answer raises the kernel's size, so it follows any cut.
     async fn wrote(&self, node: NodeId, end: u64, count: Option<usize>) -> Answer {
         self.caches.until_cut(node, end).await;
@@ -135,10 +116,11 @@ impl FileSystem {
             GetXattr { name, size }
                 if [LOSS_STAMP, FLUSHED_LOSS_STAMP].map(str::as_bytes).contains(&&*name) =>
             {
-                let flushes = name == FLUSHED_LOSS_STAMP;
-                let inquiry = if flushes { Inquiry::FlushedStamp } else { Inquiry::Stamp };
-                let own = Box::pin(self.answer_alone(inquiry)).await?;
-                Ok(Answer::Xattr(self.ask_succession(inquiry, own).await?.into(), size))
+                if name == FLUSHED_LOSS_STAMP {
+                    Box::pin(files.collect_stores_for_sync()).await?;
+                    Box::pin(client.store_and_show_all()).await?;
+                }
+                Ok(Answer::Xattr(client.loss_stamp().into(), size))
             }
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;
@@ -154,11 +136,10 @@ impl FileSystem {
             }
             StatFs => attrs.statfs(id, caller).await.map(Answer::Space),
             SyncFs => {
-                let others = self.ask_succession(Inquiry::Sync, String::new()).await;
                 files.collect_stores_for_sync().await?;
                 Box::pin(untold_losses::sync(client, caller)).await?;
                 files.note_all_that_are_saved();
-                done(others)
+                Ok(Answer::Done)
             }
 
             Open { flags } => {

@@ -34,7 +34,7 @@ pub async fn sync(client: &Client, caller: Caller) -> baton_client::Result<()> {
 #[derive(Default)]
 pub struct UntoldLosses {
     /// The number of the last loss that had happened when a `syncfs` failed.
-    told: AtomicU64,
+    pub told: AtomicU64,
     changed: Notify,
 }
 

@@ -4,6 +4,7 @@ use std::future::Future;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_client::{Access, Client, Error, File, Generation, Leased, Options, RenameMode};
 use baton_protocol::message::Request;
@@ -18,7 +19,7 @@ use super::host::SimulatedHost;
 use super::kernel::Kernel;
 use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told};
 use crate::trace;
-use crate::world::{Machine, Pid, Task, moment, world};
+use crate::world::{Machine, Pid, Task, moment, ms, sleep, world};
 
 /// The user and the first group of what a squashed client makes. The history has that group as 0.
 const SQUASHED: u32 = u32::MAX;
@@ -34,6 +35,7 @@ pub struct Actor {
     pub client: Client,
     cluster: Cluster,
     kernel: Option<Kernel>,
+    options: Rc<Options>,
 }
 
 /// Closed when the last clone is dropped.
@@ -67,8 +69,35 @@ impl Actor {
         let machine = upper_cache.is_some().then(|| options.machine.unwrap_or(own_machine));
         cluster.history.borrow_mut().machines.extend(machine.map(|it| (number, it)));
         cluster.history.borrow_mut().places.insert(number, options.place);
-        let client = Client::new(host, Options { upper_cache, machine, ..options });
-        Actor { number, pid, client, cluster: cluster.clone(), kernel }
+        let options = Options { upper_cache, machine, ..options };
+        let client = Client::new(host, options.clone());
+        Actor { number, pid, client, cluster: cluster.clone(), kernel, options: options.into() }
+    }
+
+    /// Has another process go on with its session and these files, after both have stood still for `pause`.
+    /// Its programs end.
+    pub async fn hand_over(&mut self, files: &mut [Opened], pause: Duration) {
+        let handles = Vec::from_iter(files.iter().map(|it| it.file.handle()));
+        let estate = loop {
+            self.client.come_to_rest();
+            match self.client.bequeath(self.client.generation(), &handles, |estate, _| estate) {
+                Some(estate) => break estate,
+                None => sleep(ms(1)).await,
+            }
+        };
+        let (old, pid) = (self.pid, self.pid.sibling());
+        let host = SimulatedHost::start(&self.cluster, self.number, pid);
+        let kernel = self.kernel.as_ref().map(|_| Kernel::new(pid));
+        let mut options = Options::clone(&self.options);
+        options.upper_cache = kernel.clone().map(|it| Arc::new(it) as _).or(options.upper_cache);
+        old.kill();
+        *self =
+            Actor { pid, client: Client::inherit(host, options, estate), kernel, ..self.clone() };
+        for (it, handle) in files.iter_mut().zip(handles) {
+            (it.file, it.actor) = (self.client.reopen(it.id, handle).into(), self.clone());
+        }
+        sleep(pause).await;
+        self.client.wake();
     }
 
     pub fn machine(&self) -> Machine {

@@ -83,6 +83,15 @@ impl Pid {
         Pid(processes.len() - 1)
     }
 
+    /// Another process on its machine, with the same clock.
+    pub fn sibling(self) -> Pid {
+        let process = self.with(|it| Process { alive: true, pauses: 0, ..*it });
+        let world = world();
+        let mut processes = world.processes.borrow_mut();
+        processes.push(process);
+        Pid(processes.len() - 1)
+    }
+
     fn with<T>(self, look: impl FnOnce(&mut Process) -> T) -> T {
         look(&mut world().processes.borrow_mut()[self.0])
     }

@@ -13,6 +13,7 @@ mod expiry;
 mod fairness;
 mod gateways;
 mod guesses;
+mod handovers;
 mod hedges;
 mod hostile;
 mod idle_writers;

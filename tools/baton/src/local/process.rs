@@ -118,7 +118,7 @@ impl Process {
         let (mountpoint, table) = (self.mountpoint.as_ref()?, crate::mounts::Table::read().ok()?);
         let top =
             table.all_ours().find(|it| it.point() == mountpoint && table.cover_of(it).is_none())?;
-        let pid = top.label()?.process() as i32;
+        let pid = top.process()?;
         let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
         let replaces = arguments.split(|&byte| byte == 0).any(|word| word == b"--replace");
         Pid::from_raw(pid).filter(|_| replaces && !is_dying(pid))

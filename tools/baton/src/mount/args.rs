@@ -149,9 +149,8 @@ pub struct Args {
     /// Return once the mount works, and serve it in the background
     #[arg(long)]
     pub(super) background: bool,
-    /// Take over from the mount that runs there, as for an upgrade. That one serves the files and
-    /// working directories that programs have already, and ends after the last. The device number
-    /// changes, so let no `cp -x`, `rsync -x` or other copy that compares devices run meanwhile
+    /// Take over from the process that serves the mount there, as for an upgrade. Programs keep their
+    /// files, mappings and locks, and see the same mount
     #[arg(long)]
     pub(super) replace: bool,
     /// Where a mount in the background logs, or - for standard error [default: /var/log/baton/MOUNTPOINT.log]

@@ -30,15 +30,17 @@ pub fn announce_waiting(why: &str) {
     }
 }
 
+/// After a reload, the unit's main process is the replacement.
+pub fn announce_main_process() {
+    let _ = sd_notify::notify(false, &[NotifyState::MainPid(std::process::id())]);
+}
+
 pub fn announce_ready() {
     if !is_the_daemon() {
         let _ = sd_notify::notify(false, &[NotifyState::Ready]);
     } else {
-        // After a reload, the unit's main process is the replacement.
-        let _ = sd_notify::notify(
-            false,
-            &[NotifyState::MainPid(std::process::id()), NotifyState::Ready],
-        );
+        announce_main_process();
+        let _ = sd_notify::notify(false, &[NotifyState::Ready]);
         // Whoever started us shows the warnings that it finds in the log.
         crate::logging::flush();
         // The terminal that started us may now close.

@@ -175,7 +175,7 @@ fn copy_of(mount: &Mount, table: &Table, spare: &Path) -> Option<OwnedFd> {
 }
 
 /// What Linux knows of it without a request.
-pub fn cached(file: &OwnedFd, fields: StatxFlags) -> Result<Statx, Errno> {
+fn cached(file: &OwnedFd, fields: StatxFlags) -> Result<Statx, Errno> {
     statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, fields)
 }
 
@@ -190,23 +190,23 @@ fn dead_mount(target: &OwnedFd) -> Result<OwnedFd> {
 }
 
 /// It sends a mount's root no request.
-pub fn open(path: &Path) -> Result<OwnedFd, Errno> {
+fn open(path: &Path) -> Result<OwnedFd, Errno> {
     rustix::fs::openat(CWD, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
 }
 
 /// It leads to that very mount, even if it is covered.
-pub fn link_to(file: &OwnedFd) -> String {
+fn link_to(file: &OwnedFd) -> String {
     format!("/proc/thread-self/fd/{}", file.as_raw_fd())
 }
 
-pub fn clone(of: impl AsFd, how: OpenTreeFlags) -> Result<OwnedFd, Errno> {
+fn clone(of: impl AsFd, how: OpenTreeFlags) -> Result<OwnedFd, Errno> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
     open_tree(of, "", how | flags | OpenTreeFlags::AT_EMPTY_PATH)
 }
 
-pub const BY_DESCRIPTORS: MoveMountFlags =
+const BY_DESCRIPTORS: MoveMountFlags =
     MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH.union(MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH);
 
-pub fn attach(mount: &OwnedFd, on: &OwnedFd) -> Result<(), Errno> {
+fn attach(mount: &OwnedFd, on: &OwnedFd) -> Result<(), Errno> {
     move_mount(mount, "", on, "", BY_DESCRIPTORS)
 }

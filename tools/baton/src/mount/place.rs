@@ -3,8 +3,12 @@
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
+use baton_client::Client;
 use nix::fcntl::{FcntlArg, fcntl};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// It is taken for as long as this is kept.
 pub struct Place {
@@ -31,7 +35,17 @@ impl Place {
         libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len: 1, l_pid: 0 }
     }
 
-    /// Whether another mount there may still run: replaced, detached or frozen.
+    /// For a client that has been told that it shares its place. Once it is alone, it evicts those that have
+    /// died there, and its syncs need no longer ask what they have lost.
+    pub async fn until_alone(&self, client: &Client) {
+        while self.is_shared() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        client.share_its_place(false);
+        _ = client.inherit_losses().await;
+    }
+
+    /// Whether another mount there may still run: detached, frozen, or just replaced.
     pub fn is_shared(&self) -> bool {
         let mut rival = self.byte(libc::F_WRLCK);
         fcntl(&self.namespace, FcntlArg::F_OFD_GETLK(&mut rival)).is_err()

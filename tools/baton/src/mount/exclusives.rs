@@ -1,25 +1,23 @@
 //! What only one process can have: the port of the metrics, and the cache's directory. A replacement gets
-//! them once it is in place, so one that fails has taken nothing away.
+//! them once the old process has ended, so one that fails has taken nothing away.
 
-use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_client::BlockCache;
-use tokio::task::{AbortHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use super::Args;
 use crate::metrics::Endpoint;
 
 const TRY_EVERY: Duration = Duration::from_millis(200);
 
-pub struct Handover<'a> {
+pub struct Exclusives<'a> {
     args: &'a Args,
     endpoint: Endpoint,
     blocks: BlockCache,
-    /// `None` while it is awaited.
-    port: Option<Option<AbortHandle>>,
+    has_port: bool,
     has_directory: bool,
 }
 
@@ -31,14 +29,15 @@ fn unless_taken<T>(outcome: Result<T>, replaces: bool) -> Result<Option<T>> {
     }
 }
 
-impl Handover<'_> {
-    pub fn new(args: &Args, endpoint: Endpoint, blocks: BlockCache) -> Handover<'_> {
-        Handover { args, endpoint, blocks, port: None, has_directory: false }
+impl Exclusives<'_> {
+    pub fn new(args: &Args, endpoint: Endpoint, blocks: BlockCache) -> Exclusives<'_> {
+        Exclusives { args, endpoint, blocks, has_port: false, has_directory: false }
     }
 
     pub async fn take_port(&mut self, replaces: bool) -> Result<()> {
-        if self.port.is_none() {
-            self.port = unless_taken(self.endpoint.listen(&self.args.watching).await, replaces)?;
+        if !self.has_port {
+            self.has_port =
+                unless_taken(self.endpoint.listen(&self.args.watching).await, replaces)?.is_some();
         }
         Ok(())
     }
@@ -57,25 +56,13 @@ impl Handover<'_> {
         Ok(())
     }
 
-    /// Takes what is awaited as soon as it is free, and gives all up once the mount has been `replaced`.
-    pub async fn keep_until(&mut self, replaced: impl Future<Output = ()>) -> Infallible {
-        let take_all = async {
-            while self.port.is_none() || !self.has_directory {
-                tokio::time::sleep(TRY_EVERY).await;
-                if let Err(why) = self.take_port(true).await.and(self.take_directory(true).await) {
-                    tracing::warn!("{why:#}");
-                    break;
-                }
+    /// Takes what is awaited as soon as it is free.
+    pub async fn take_the_rest(&mut self) {
+        while !self.has_port || !self.has_directory {
+            tokio::time::sleep(TRY_EVERY).await;
+            if let Err(why) = self.take_port(true).await.and(self.take_directory(true).await) {
+                return tracing::warn!("{why:#}");
             }
-            std::future::pending().await
-        };
-        tokio::select! {
-            () = take_all => {}
-            () = replaced => {}
         }
-        tracing::info!("replaced; serving the files that programs have already");
-        self.port.iter().flatten().for_each(AbortHandle::abort);
-        self.blocks.give_up_disk();
-        std::future::pending().await
     }
 }

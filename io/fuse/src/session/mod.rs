@@ -1,5 +1,8 @@
 //! One mount: how it starts, and the loop that reads requests.
 
+mod handover;
+
+use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -9,6 +12,7 @@ use std::time::Instant;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
+pub use self::handover::ConnectionEstate;
 use crate::attach::{self, MountError, MountOptions};
 use crate::deputy::Table;
 use crate::handshake::{BUFFER, shake_hands};
@@ -19,12 +23,12 @@ use crate::mountpoint::Covered;
 use crate::polling::Polling;
 use crate::request::{Header, opcode};
 use crate::ring_positions::find_lost_positions;
-use crate::sentinel::Sentinel;
+use crate::sentinel::{Sentinel, Trigger};
 use crate::wire::{OWN_FILE, REAL_ROOT, from_kernel};
 use crate::{
-    Abilities, Caller, Deputy, Gates, HeldRead, InodeProbe, Kernel, LastStores, NodeId, Operation,
-    Queue, ReadGate, Reply, Request, RequestCounts, Timeouts, WriteBacks, check_requirements,
-    hidden_root, mountpoint, watchdog,
+    Abilities, Caller, Custody, Deputy, Gates, HeldRead, InodeProbe, Kernel, LastStores, NodeId,
+    Operation, PAUSE, Queue, ReadGate, Reply, Request, RequestCounts, Timeouts, WriteBacks,
+    check_requirements, hidden_root, mountpoint, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -50,7 +54,21 @@ pub struct Session {
     pub requests: Arc<RequestCounts>,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
+    /// It is set once the mount is at its path.
     covered: OnceLock<Covered>,
+    custody_file: File,
+}
+
+/// What a session is made of, be it a new one or another process's.
+struct Parts {
+    kernel: Kernel,
+    abilities: Abilities,
+    device: (u32, u32),
+    loop_device: std::path::PathBuf,
+    /// With the loop device, where the kernel sends no request for a sync.
+    trigger: Option<(File, Trigger)>,
+    read_gate: ReadGate,
+    custody: (Custody, File),
 }
 
 /// A mount that no path leads to yet. Unless it is attached, it lasts as long as this process, since
@@ -84,38 +102,50 @@ impl Session {
         let loop_device =
             Label::new(mountpoint).and_then(LoopDevice::new).map_err(MountError::NoLoopDevice)?;
         let lost_positions = find_lost_positions();
-        let read_gate = Arc::new(ReadGate::new().map_err(MountError::NoReadGate)?);
+        let read_gate = ReadGate::new().map_err(MountError::NoReadGate)?;
         let refused = |error: Errno| MountError::Refused(error.to_string());
         let hidden = attach::mount(&connection, &loop_device.path, options).map_err(refused)?;
         let hidden = Unattached(ManuallyDrop::new(hidden));
-        let mut kernel = Kernel::new(connection, REAL_ROOT, options.generation);
-        kernel.notifiers = loop_device.trigger.is_some().then(Arc::default);
-        let offered = shake_hands(&kernel)?;
+        let kernel = Kernel::new(connection, REAL_ROOT, options.generation);
+        let abilities = Abilities { lost_positions, ..shake_hands(&kernel)? };
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
-        let last_stores = LastStores::new().map_err(|it| MountError::Refused(it.to_string()))?;
-        let equip = || -> std::io::Result<_> {
-            let device = attach::device_of(&*hidden.0, "")?;
-            let side_door = SideDoor::new(kernel.clone(), &loop_device.path)?;
-            let table = Table::new()?;
-            watchdog::start(&kernel, device, read_gate.groups()?, table, last_stores)?;
-            Deputy::start(&kernel, read_gate.groups()?, table)?;
+        let equip = || {
+            let (device, custody) = (attach::device_of(&*hidden.0, "")?, Custody::new()?);
             attach::raise_read_ahead(device);
-            let (mountpoint, generation, probers) =
-                (mountpoint.clone(), kernel.generation, Arc::default());
-            Ok((InodeProbe { mountpoint, device, side_door, generation, probers }, table))
+            let LoopDevice { path: loop_device, file, trigger } = loop_device;
+            let trigger = trigger.map(|it| (file, it));
+            let parts =
+                Parts { kernel, abilities, device, loop_device, trigger, read_gate, custody };
+            Session::equip(mountpoint, parts)
         };
-        let (inode_probe, table) = equip().map_err(|it| MountError::Refused(it.to_string()))?;
+        let session = equip().map_err(|it| MountError::Refused(it.to_string()))?;
         // This waits for our own answers, so it must come after the watchdog's start.
-        let root =
-            hidden_root::detach_real_root(&kernel, &hidden.0, mountpoint).map_err(refused)?;
+        let root = hidden_root::detach_real_root(&session.kernel, &hidden.0, mountpoint)
+            .map_err(refused)?;
         drop(ManuallyDrop::into_inner(hidden.0));
-        let abilities = Abilities { lost_positions, ..offered };
-        let (queue, trigger) = (Queue::new(kernel.clone()), loop_device.trigger);
+        session.sentinel.iter().for_each(|it| it.arm());
+        Ok((session, Unattached(ManuallyDrop::new(root))))
+    }
+
+    /// Starts the side processes.
+    fn equip(mountpoint: &Path, parts: Parts) -> std::io::Result<Session> {
+        let Parts { mut kernel, abilities, device, loop_device, trigger, read_gate, .. } = parts;
+        let (custody, custody_file) = parts.custody;
+        kernel.notifiers = trigger.is_some().then(Arc::default);
+        let (side_door, table) =
+            (SideDoor::new(kernel.clone(), &loop_device)?, Table::new(custody)?);
+        let last_stores = LastStores::new()?;
+        watchdog::start(&kernel, device, read_gate.groups()?, table, last_stores)?;
+        Deputy::start(&kernel, read_gate.groups()?, table)?;
+        let (mountpoint, generation, probers) =
+            (mountpoint.into(), kernel.generation, Arc::default());
+        let inode_probe = InodeProbe { mountpoint, device, side_door, generation, probers };
+        let queue = Queue::new(kernel.clone());
         let write_backs = trigger.as_ref().map(|_| WriteBacks::new(kernel.clone(), queue.clone()));
-        let sentinel = trigger
-            .map(|it| Sentinel::post(loop_device.file, it, kernel.clone(), inode_probe.clone()));
-        let (watch, covered) = Default::default();
-        let session = Session {
+        let sentinel = trigger.map(|(device, trigger)| {
+            Sentinel::post(device, trigger, (kernel.clone(), custody), inode_probe.clone())
+        });
+        Ok(Session {
             queue,
             kernel,
             abilities,
@@ -124,19 +154,18 @@ impl Session {
             inode_probe,
             table,
             last_stores,
-            read_gate,
+            read_gate: read_gate.into(),
             requests: RequestCounts::new(),
-            watch,
-            covered,
-        };
-        Ok((session, Unattached(ManuallyDrop::new(root))))
+            watch: Mutex::default(),
+            covered: OnceLock::new(),
+            custody_file,
+        })
     }
 
     /// Puts the mount at its path. If a dead one is there, no call gets past both.
     pub fn attach(&self, Unattached(root): Unattached) -> Result<(), MountError> {
-        let covered =
-            mountpoint::enter(&root, &self.inode_probe.mountpoint, self.inode_probe.device)
-                .map_err(|it| MountError::Refused(it.to_string()))?;
+        let covered = mountpoint::enter(&root, &self.inode_probe.mountpoint)
+            .map_err(|it| MountError::Refused(it.to_string()))?;
         _ = self.covered.set(covered);
         drop(ManuallyDrop::into_inner(root));
         Ok(())
@@ -166,7 +195,9 @@ impl Session {
         judge: impl FnMut(HeldRead, Gates) -> bool + Send + 'static,
     ) -> std::io::Result<()> {
         let InodeProbe { side_door, generation, probers, .. } = &self.inode_probe;
-        self.read_gate.put_up((side_door.open()?, *generation), probers.clone(), judge)
+        self.read_gate.start_keeper(*generation, probers.clone(), judge)?;
+        // An heir finds it up.
+        if self.covered.get().is_none() { self.read_gate.put_up(side_door.open()?) } else { Ok(()) }
     }
 
     /// Unmounts what is at its path, but only if that is this mount. It may have been detached, and
@@ -207,6 +238,8 @@ impl Session {
         let (mut buffer, intake) = (vec![0; BUFFER], self.last_stores.intake());
         let (mut watch, mut backlog) = (None, 0);
         let mut polling = Polling::default();
+        // An heir is frozen until it has taken over.
+        drop(PAUSE.work());
         loop {
             let stamp = stamp();
             let handing = self.queue.handing.read();
