@@ -54,7 +54,7 @@ pub struct Inode {
     pub atime: Timestamp,
     pub mtime: Timestamp,
     pub ctime: Timestamp,
-    /// Rises by one with each flush and truncate, and with nothing else.
+    /// Rises by one with each flush and truncate, and with nothing else. But see [`stripes`](crate::stripes).
     pub data_version: u64,
     /// Where a directory other than the root is named now.
     pub parent: Option<Id>,
@@ -115,7 +115,7 @@ impl NewInode {
             atime: at,
             mtime: at,
             ctime: at,
-            parent: is_directory.then_some(dir),
+            parent: is_directory.then(|| dir.unstriped()),
             target: self.target.clone(),
             xattrs: self.xattrs.clone(),
             ..Inode::default()

@@ -42,6 +42,8 @@ defences! {
     OnlyWhatIsTakenStaysCached,
     AppendsFindTheEnd,
     NamedBlocksAreSpared,
+    StripesAreCompared,
+    StripesCountTheirChanges,
     Fence,
     FencesAreKept,
     KeepersSyncFirst,

@@ -26,9 +26,9 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// What an inode counts for. A volume's own directory is free, and so is whatever has no name.
+    /// What an inode counts for. A volume's own directory is free, and so is whatever has no name, as a stripe.
     pub fn of(id: Id, inode: &Inode) -> Usage {
-        match inode.nlink == 0 || id.is_volume() {
+        match inode.nlink == 0 || id.is_volume() || id.is_stripe() {
             true => Usage::default(),
             false => Usage { bytes: inode.stored as i64, files: 1 },
         }

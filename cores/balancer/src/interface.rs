@@ -59,6 +59,10 @@ pub enum Reason {
     },
     /// It is cold, and its siblings turned hot.
     Ahead,
+    /// It is a stripe, and a crowd has begun to fill its directory.
+    Crowded,
+    /// It is a stripe, and has long been idle.
+    Idle,
 }
 
 impl fmt::Display for Reason {
@@ -66,6 +70,8 @@ impl fmt::Display for Reason {
         match self {
             Reason::Pinned => f.write_str("pinned"),
             Reason::Drained => f.write_str("its server is drained"),
+            Reason::Crowded => f.write_str("a stripe of a directory that a crowd is filling"),
+            Reason::Idle => f.write_str("an idle stripe returns to its directory"),
             Reason::Ahead => f.write_str("placed ahead: its siblings turned hot"),
             Reason::Imbalance { dir, exporter, importer, mean } => write!(
                 f,

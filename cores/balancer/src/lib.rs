@@ -20,6 +20,7 @@ mod families;
 mod heat;
 mod interface;
 mod picture;
+mod stripes;
 mod waves;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,10 +29,12 @@ use std::time::Duration;
 use baton_protocol::{Id, ShardId, Tick};
 pub use heat::summarise;
 pub use interface::*;
+pub use stripes::Dealer;
 
 use crate::families::Families;
 use crate::heat::Heat;
 use crate::picture::{Picture, owner};
+use crate::stripes::Returns;
 use crate::waves::Waves;
 
 /// Requests a second that make a server busy. So does a shard that uses most of a processor. One that is
@@ -80,6 +83,7 @@ pub struct Balancer {
     /// Until when each directory is left alone.
     resting: BTreeMap<Id, Tick>,
     families: Families,
+    returns: Returns,
 }
 
 impl Balancer {
@@ -134,6 +138,7 @@ impl Balancer {
         }
         owners.extend(self.in_flight.iter().map(|(_, wish)| (wish.dir, wish.to)));
 
+        let idle_stripes = self.returns.due(now, (&owners, &self.heat), rules);
         let heat = std::mem::take(&mut self.heat);
         let mut picture =
             Picture::new(&heat, rules, owners, self.slow.clone(), fresh(&self.reports, now));
@@ -148,7 +153,10 @@ impl Balancer {
             // They were made under other rules.
             self.planned.clear();
         }
-        let shifts_load = self.in_flight.iter().any(|(_, wish)| wish.reason != Reason::Ahead);
+        let shifts_load = self
+            .in_flight
+            .iter()
+            .any(|(_, wish)| !matches!(wish.reason, Reason::Ahead | Reason::Idle));
         if shifts_load || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
         } else if !rules.off && !is_wave && now >= self.measuring_until {
@@ -173,6 +181,12 @@ impl Balancer {
         {
             picture.apply(&wish);
             self.in_flight.push((now, wish));
+        }
+        for wish in idle_stripes.into_iter().filter(|_| !is_wave) {
+            let is_served = picture.importers().any(|it| it == wish.to);
+            if self.in_flight.len() < most && is_served && self.is_clear(wish.dir) {
+                self.in_flight.push((now, wish));
+            }
         }
         (self.heat, self.families) = (heat, families);
         self.in_flight[before..].iter().map(|&(_, wish)| wish).collect()

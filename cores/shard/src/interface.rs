@@ -343,6 +343,12 @@ pub enum Event {
     FencedBlind {
         kept: LogMark,
     },
+    /// Several clients are filling a striped directory, and these of its stripes are still with it. It is reported
+    /// with each of their creates.
+    Crowded {
+        dir: Id,
+        stripes: Vec<Id>,
+    },
     MoveDropped {
         dir: Id,
         to: ShardId,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_protocol::events::{Question, Summary};
 use baton_protocol::flow::IN_FLIGHT_MAX;
 use baton_protocol::message::{Fact, Listing, Reply, Request, ToClient, ToShard};
+use baton_protocol::stripes::{Page, merge_pages};
 use baton_protocol::volume::VolumeReport;
 use baton_protocol::{
     Entry, Id, Inode, Kind, Name, NameHash, Op, Outcome, Seq, SessionId, ShardId, codec,
@@ -91,6 +92,7 @@ impl AdminClient {
     }
 
     pub async fn lookup(&mut self, dir: Id, name: Name) -> Result<Option<Entry>, AdminError> {
+        let dir = dir.stripe_for(&name);
         let (_, facts) = self.ask(Op::Lookup { dir, name, whole: false }).await?;
         Ok(facts.into_iter().find_map(|fact| match fact {
             Fact::Name { entry, .. } => entry,
@@ -174,21 +176,34 @@ impl AdminClient {
         dir: Id,
         after: NameHash,
     ) -> Result<(Vec<(Name, Entry)>, Option<NameHash>), AdminError> {
+        let mut pages = Vec::new();
+        for holder in dir.name_holders() {
+            pages.push(self.read_names(holder, after).await?);
+        }
+        let Page { names, resume } = merge_pages(pages, |it| &it.0);
+        Ok((names, resume))
+    }
+
+    async fn read_names(
+        &mut self,
+        dir: Id,
+        after: NameHash,
+    ) -> Result<Page<(Name, Entry)>, AdminError> {
         let (outcome, facts) = self.ask(Op::ReadDir { dir, after }).await?;
         if let Outcome::Names { names, more } = outcome {
-            let next = names.last().filter(|_| more).map(|(name, _)| name.hashed());
-            return Ok((names, next));
+            let resume = names.last().filter(|_| more).map(|(name, _)| name.hashed());
+            return Ok(Page { names, resume });
         }
         let listing = facts.iter().find_map(|fact| match fact {
             Fact::Listing { listing, .. } => codec::decode::<Listing>(listing).ok(),
             _ => None,
         });
-        Ok((listing.ok_or(Error::Junk)?.names, None))
+        Ok(Page { names: listing.ok_or(Error::Junk)?.names, resume: None })
     }
 
     /// What a directory is called now. It reads each ancestor, so remember the answer.
-    pub async fn path_of(&mut self, mut dir: Id) -> Result<String, AdminError> {
-        let mut path = String::new();
+    pub async fn path_of(&mut self, dir: Id) -> Result<String, AdminError> {
+        let (mut path, mut dir) = (String::new(), dir.unstriped());
         for _ in 0..DEPTH_MAX {
             let Some(parent) = self.inode(dir).await?.parent else {
                 return Ok(if path.is_empty() { "/".into() } else { path });

@@ -4,11 +4,19 @@
 use baton_protocol::bulk::{BYTES_MAX, Found, NAMES_MAX, Scanned, Wanted, WholeFile};
 use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome};
 
+use crate::stripes::by_stripe;
 use crate::{Client, Error, Result};
 
 impl Client {
     /// Each file appears whole or not at all. Fails if a name exists.
     pub async fn create_many(&self, dir: Id, files: Vec<WholeFile>) -> Result<()> {
+        for (dir, files) in by_stripe(dir, files, |it| &it.name) {
+            self.create_in_batches(dir, files).await?;
+        }
+        Ok(())
+    }
+
+    async fn create_in_batches(&self, dir: Id, files: Vec<WholeFile>) -> Result<()> {
         let mut rest = files.into_iter().peekable();
         while let Some(first) = rest.next() {
             let (mut bytes, mut files) = (first.weight(), vec![first]);
@@ -25,23 +33,44 @@ impl Client {
         Ok(())
     }
 
-    /// Only for files that were born in `dir`. Fails with `Raced` unless each name leads to its entry.
+    /// Only for files that were born [where they are named](Id::stripe_for). Fails with `Raced` unless each name leads to its entry.
     pub async fn unlink_many(&self, dir: Id, names: &[(Name, Entry)]) -> Result<()> {
-        for names in names.chunks(NAMES_MAX) {
-            let op = Op::UnlinkMany { dir, names: names.into() };
-            self.check_permission(&op).await?;
-            self.driver().ask(op).await?;
+        for (dir, names) in by_stripe(dir, names.iter().cloned(), |it| &it.0) {
+            for names in names.chunks(NAMES_MAX) {
+                let op = Op::UnlinkMany { dir, names: names.into() };
+                self.check_permission(&op).await?;
+                self.driver().ask(op).await?;
+            }
         }
         Ok(())
     }
 
     /// As [`Client::readdir`], with the inodes that are at hand.
     pub async fn scan(&self, dir: Id, after: NameHash) -> Result<Scanned> {
+        match dir.is_striped() {
+            true => Box::pin(self.scan_stripes(dir, after)).await,
+            false => self.scan_names(dir, after).await,
+        }
+    }
+
+    pub(crate) async fn scan_names(&self, dir: Id, after: NameHash) -> Result<Scanned> {
         self.ask_to_scan(Op::Scan { dir, wanted: Wanted::After(after), with_layouts: false }).await
     }
 
     /// What each of the names leads to, in their order.
     pub async fn lookup_many(
+        &self,
+        dir: Id,
+        names: &[Name],
+        with_layouts: bool,
+    ) -> Result<Vec<Option<Found>>> {
+        match dir.is_striped() {
+            true => Box::pin(self.look_up_in_stripes(dir, names, with_layouts)).await,
+            false => self.look_up_names(dir, names, with_layouts).await,
+        }
+    }
+
+    pub(crate) async fn look_up_names(
         &self,
         dir: Id,
         names: &[Name],

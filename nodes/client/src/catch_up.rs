@@ -149,7 +149,8 @@ impl Client {
     /// name by which they may reach the inode without asking. The change is in force whether they hear
     /// or not, so this cannot fail.
     pub async fn show_new_owner(&self, id: Id, place: Option<(Id, Name)>) {
-        let recall = place.map(|(dir, name)| self.driver().ask(Op::RecallName { dir, name }));
+        let recall = place.map(|(dir, name)| Op::RecallName { dir: dir.stripe_for(&name), name });
+        let recall = recall.map(|op| self.driver().ask(op));
         _ = join(self.let_others_catch_up(id), OptionFuture::from(recall)).await;
     }
 }

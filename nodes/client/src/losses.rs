@@ -287,7 +287,7 @@ impl Client {
 
     /// Climbs from `dir` to the first directory whose answer is `known`, and adds those on the way.
     async fn is_at_or_below(&self, dir: Id, known: &mut BTreeMap<Id, bool>) -> Result<bool> {
-        let (mut climbed, mut next) = (BTreeSet::new(), Some(dir));
+        let (mut climbed, mut next) = (BTreeSet::new(), Some(dir.unstriped()));
         let answer = loop {
             let Some(dir) = next else { break false };
             if let Some(answer) = known.get(&dir) {

@@ -82,10 +82,12 @@ impl Turn<'_> {
 
     fn names(&self) -> impl Iterator<Item = (Id, Name)> {
         let names = [(self.dir, self.name)].into_iter().chain(self.exchanged);
-        names.map(|(dir, name)| (dir, name.clone()))
+        names.map(|(dir, name)| (dir.stripe_for(name), name.clone()))
     }
 
-    async fn ask(&self, rename: Rename) -> Result<Outcome> {
+    async fn ask(&self, mut rename: Rename) -> Result<Outcome> {
+        rename.from_dir = rename.from_dir.stripe_for(&rename.from_name);
+        rename.to_dir = rename.to_dir.stripe_for(&rename.to_name);
         (self.condition)(&[Some(rename.entry), rename.replaced])?;
         let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await;
         match outcome {
@@ -119,7 +121,7 @@ impl Client {
     }
 
     async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
-        let op = Op::Create { dir, name: name.clone(), new, write: false };
+        let op = Op::Create { dir: dir.stripe_for(name), name: name.clone(), new, write: false };
         self.check_permission(&op).await?;
         let answer = self.driver().ask(op).await?;
         Ok(self.named(dir, name, created_entry(&answer)?, Some(&answer)).await)
@@ -136,7 +138,7 @@ impl Client {
     }
 
     async fn make_open(&self, dir: Id, name: &Name, new: NewInode) -> Result<(Created, File)> {
-        let op = Op::Create { dir, name: name.clone(), new, write: true };
+        let op = Op::Create { dir: dir.stripe_for(name), name: name.clone(), new, write: true };
         self.check_permission(&op).await?;
         let (handle, answer) =
             self.driver().begin_if(true, |core, ticket| core.create_open(ticket, op));
@@ -154,6 +156,7 @@ impl Client {
         }
         let attempt = || async {
             self.prepare_to_publish(entry.id, dir).await?;
+            let dir = dir.stripe_for(name);
             self.change_names(Op::Link { dir, name: name.clone(), entry, grounds: None }).await
         };
         let answer = self.unless_taken((dir, name), || self.retry_races(&attempt)).await?;
@@ -199,6 +202,7 @@ impl Client {
             let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
             check_kind(entry, directory)?;
             condition(&[Some(entry)])?;
+            let dir = dir.stripe_for(name);
             let unlink = Op::Unlink { dir, name: name.clone(), entry, grounds: None };
             let outcome = self.change_names(unlink).await?.outcome;
             if outcome != Outcome::Removed {
@@ -337,11 +341,16 @@ impl Client {
         Ok((entry, replaced.map(|it| Unnamed::new(it, &outcome))))
     }
 
-    /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
+    /// Makes a link, an unlink or a rename.
+    pub(crate) async fn change_names(&self, op: Op) -> Result<Answer> {
+        self.check_permission(&op).await?;
+        self.transact(op).await
+    }
+
+    /// A change that spans shards does not wait for the recall of a
     /// delegation, or for a silent reader, because it would keep others from all that it has prepared.
     /// So that wait is here.
-    pub(crate) async fn change_names(&self, mut op: Op) -> Result<Answer> {
-        self.check_permission(&op).await?;
+    pub(crate) async fn transact(&self, mut op: Op) -> Result<Answer> {
         loop {
             self.check_user(&mut op).await?;
             match self.driver().ask(op.clone()).await {
@@ -357,13 +366,17 @@ impl Client {
             let touched = match &op {
                 Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
                 Op::RemoveVolume { entry, .. } => vec![Id::ROOT, entry.id],
+                Op::SetAttr { id, .. } => vec![*id],
                 Op::Rename(it) => {
                     let replaced = it.replaced.map(|entry| entry.id);
                     [it.from_dir, it.to_dir, it.entry.id].into_iter().chain(replaced).collect()
                 }
                 _ => return Err(Error::BadAnswer),
             };
-            let directories = BTreeSet::from_iter(touched.into_iter().map(Id::home));
+            let with_stripes =
+                |id: Id| [id, id.unstriped()].into_iter().chain(id.unstriped().stripes());
+            let directories =
+                BTreeSet::from_iter(touched.into_iter().flat_map(with_stripes).map(Id::home));
             let recalls =
                 directories.into_iter().map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
             futures::future::try_join_all(recalls).await?;

@@ -65,7 +65,7 @@ impl Client {
             Op::Link { dir, grounds, .. } => vec![(*dir, None, false, grounds)],
             Op::Unlink { dir, entry, grounds, .. } => vec![(*dir, Some(*entry), false, grounds)],
             Op::Rename(it) => {
-                let (moves, [from, to]) = (it.from_dir != it.to_dir, &mut it.grounds);
+                let (moves, [from, to]) = (it.changes_parent(), &mut it.grounds);
                 vec![
                     (it.from_dir, Some(it.entry), moves, from),
                     (it.to_dir, it.replaced, moves && it.exchange, to),
@@ -78,6 +78,7 @@ impl Client {
             attr => Ok(attr?.value),
         };
         for (id, entry, moves, grounds) in changed {
+            let id = id.unstriped();
             let (dir, uid) = (inode(id, Refusal::NotFound).await?, user.uid());
             user.may_change_names(id, &dir)?;
             let grounds = grounds.insert(Grounds { rules: dir.rules(), owner: None, made: None });
@@ -125,7 +126,7 @@ impl Client {
     /// Refuses a call that is [acting as](Client::acting_as) somebody who lacks this permission.
     pub async fn check_access(&self, id: Id, need: Need) -> Result<()> {
         match of_the_call() {
-            Some(who) => Ok(who.meet(need, &self.describe(id).await?.value)?),
+            Some(who) => Ok(who.meet(need, &self.describe(id.unstriped()).await?.value)?),
             None => Ok(()),
         }
     }
@@ -149,7 +150,8 @@ impl Client {
             _ => {}
         }
         let Some(who) = of_the_call() else { return Ok(()) };
-        for (id, need) in who.judge(op, &self.peek(op.target()).await?.value, false)? {
+        let target = self.peek(op.target().unstriped()).await?.value;
+        for (id, need) in who.judge(op, &target, false)? {
             match self.check_access(id, need).await {
                 // It is gone for good, so its shard refuses, and knows whether to try again helps.
                 Err(Error::Refused(Refusal::Stale)) => {}

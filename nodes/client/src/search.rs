@@ -58,7 +58,7 @@ impl Client {
     pub async fn paths_of(&self, files: BTreeSet<Id>) -> BTreeMap<Id, PathBuf> {
         let mut by_home = BTreeMap::<Id, BTreeSet<Id>>::new();
         for file in files.iter().filter(|file| !file.is_directory()) {
-            by_home.entry(file.home()).or_default().insert(*file);
+            by_home.entry(file.home().unstriped()).or_default().insert(*file);
         }
         let (mut places, mut elsewhere, mut nameless) =
             (Places::new(), BTreeSet::new(), BTreeSet::new());

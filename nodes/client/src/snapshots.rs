@@ -41,8 +41,15 @@ impl Client {
         self.driver().ask(Op::SetSchedule { volume, schedule }).await.map(drop)
     }
 
-    /// One request, whose answer may be partial.
+    /// One round of requests, whose answer may be partial.
     pub async fn read_past(&self, id: Id, era: Era, read: PastRead) -> Result<Past> {
+        match id.is_striped() {
+            true => Box::pin(self.read_past_of_stripes(id, era, read)).await,
+            false => self.ask_about_past(id, era, read).await,
+        }
+    }
+
+    pub(crate) async fn ask_about_past(&self, id: Id, era: Era, read: PastRead) -> Result<Past> {
         match self.driver().ask(Op::At { id, era, read }).await?.outcome {
             Outcome::Past(past) => Ok(past),
             _ => Err(Error::BadAnswer),

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_balancer::{Balancer, Move, Report, Rules, summarise};
-use baton_net::admin::Orders;
+use baton_balancer::{Balancer, Move, Report, summarise};
 use baton_net::{AdminClient, AdminError, clock};
 use baton_protocol::{Id, NameHash};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::host::{Command, Hosting, Reading};
+use crate::host::{Command, Hosting, Reading, rules};
 use crate::node::{FIRST_SHARD, Node};
 use crate::peers::{Gossip, Peers};
 
@@ -98,14 +97,4 @@ fn report(node: &Node, Reading { shard, status, busy, loads, .. }: Reading) -> O
     let (loads, subtrees) = (summarise(&loads, &status.subtrees), status.subtrees);
     let report = Report { shard, server: node.me.shard, utilisation: busy, subtrees, loads };
     status.serving.then_some(report)
-}
-
-fn rules(orders: &Orders) -> Rules {
-    let pins = orders.pins.iter().flat_map(|pin| pin.dirs.iter().map(|&dir| (dir, pin.to)));
-    Rules {
-        off: orders.balancer_off,
-        busy_above: orders.busy_above,
-        pins: pins.collect(),
-        drained: orders.drained.clone(),
-    }
 }

@@ -228,7 +228,7 @@ impl Identities {
 }
 
 fn needs_of_the_destination(rename: &Rename) -> Vec<(Id, Need)> {
-    let Rename { from_dir, entry, to_dir, replaced, exchange, into_sticky, .. } = *rename;
+    let Rename { entry, to_dir, replaced, exchange, into_sticky, .. } = *rename;
     let mut needs = match replaced {
         None => vec![(to_dir, Need::Write)],
         Some(replaced) if into_sticky => vec![(to_dir, Need::Write), (replaced.id, Need::Own)],
@@ -236,7 +236,7 @@ fn needs_of_the_destination(rename: &Rename) -> Vec<(Id, Need)> {
     };
     // A directory that gets a new parent has its `..` changed.
     let moved = [Some(entry), replaced.filter(|_| exchange)].into_iter().flatten();
-    let reparented = moved.filter(|it| it.id.is_directory() && from_dir != to_dir);
+    let reparented = moved.filter(|it| it.id.is_directory() && rename.changes_parent());
     needs.extend(reparented.map(|it| (it.id, Need::Modify)));
     needs
 }

@@ -5,6 +5,7 @@ pub mod handoff;
 pub mod keepers;
 pub mod log_end;
 pub mod snapshots;
+pub mod stripes;
 
 use std::hash::Hash;
 

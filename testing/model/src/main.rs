@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_model::{Verdict, check, handoff, keepers, log_end, snapshots};
+use baton_model::{Verdict, check, handoff, keepers, log_end, snapshots, stripes};
 use clap::Parser;
 
 /// Visits every state of a model that the scope allows
@@ -27,6 +27,8 @@ enum Model {
     LogEnd(log_end::Scope),
     /// Taking a snapshot during transactions, moves and takeovers
     Snapshots(snapshots::Scope),
+    /// One directory whose names are on two shards
+    Stripes(stripes::Scope),
 }
 
 fn main() -> ExitCode {
@@ -37,6 +39,7 @@ fn main() -> ExitCode {
         Model::Keepers(scope) => report(check(scope, threads), began),
         Model::LogEnd(scope) => report(check(scope, threads), began),
         Model::Snapshots(scope) => report(check(scope, threads), began),
+        Model::Stripes(scope) => report(check(scope, threads), began),
     }
 }
 

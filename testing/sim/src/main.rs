@@ -59,6 +59,9 @@ struct Arguments {
     /// The seeds take most other modes in turn.
     #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots", "levels"])]
     keepers: bool,
+    /// Stripe most directories. The seeds take most other modes in turn.
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots", "levels", "keepers", "no_keepers"])]
+    stripes: bool,
     /// Give no seed keepers. It can be combined with any other mode.
     #[arg(long, conflicts_with_all = ["keepers", "digest"])]
     no_keepers: bool,
@@ -75,6 +78,7 @@ async fn workload(arguments: Arguments) {
         (true, _) => workload::damage::run().await,
         (_, true) if arguments.snapshots => workload::run_with_snapshots_through_gateways().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if arguments.stripes => Box::pin(workload::run_with_stripes()).await,
         _ if arguments.keepers => workload::run_with_keepers().await,
         _ if arguments.levels => workload::run_through_the_levels().await,
         _ if arguments.trees => workload::run_with_trees().await,
@@ -158,6 +162,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --snapshots"
         } else if arguments.keepers {
             " --keepers"
+        } else if arguments.stripes {
+            " --stripes"
         } else if arguments.levels {
             " --levels"
         } else if arguments.trees {

@@ -28,6 +28,8 @@ pub struct Pictured {
     pub cells: BTreeMap<u64, Cell>,
     /// What follows the last whole cell, in a file that was not written in cells.
     pub rest: Option<Vec<u8>>,
+    /// The inodes that a striped directory's is merged from.
+    pub parts: BTreeMap<Id, Inode>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -97,7 +99,14 @@ impl Picture {
             let rest = cells.remove(&(inode.size / cell));
             assert!(rest.is_none() || inode.size < cell, "{id} has bytes beyond its size");
             let cells = cells.into_iter().map(|(at, bytes)| (at, cell_of(&bytes))).collect();
-            picture.0.insert(id, Pictured { inode, names, cells, rest });
+            let mut parts = BTreeMap::new();
+            for part in id.stripes().chain(id.is_striped().then_some(id)) {
+                let (from, until) = (Place::Directory, Place::FIRST_NAME);
+                let question = Question { since: None, from, until, with_layouts: false };
+                let found = reader.client.changes(part, era, question).await?.directory;
+                parts.insert(part, found.and_then(|it| it.after).expect("a stripe is missing"));
+            }
+            picture.0.insert(id, Pictured { inode, names, cells, rest, parts });
         }
         Ok(picture)
     }
@@ -111,10 +120,15 @@ impl Picture {
     ) -> Result<(), Error> {
         let names_of = |it: &Picture| {
             let all = it.0.iter().flat_map(|(id, it)| it.names.iter().map(move |it| (*id, it)));
-            BTreeMap::from_iter(all.map(|(id, (name, entry))| ((id, name.clone()), *entry)))
+            BTreeMap::from_iter(
+                all.map(|(id, (name, entry))| ((id.stripe_for(name), name.clone()), *entry)),
+            )
         };
-        let inodes_of =
-            |it: &Picture| BTreeMap::from_iter(it.0.iter().map(|(id, it)| (*id, it.inode.clone())));
+        let inodes_of = |it: &Picture| {
+            let mut all = BTreeMap::from_iter(it.0.iter().map(|(id, it)| (*id, it.inode.clone())));
+            all.extend(it.0.values().flat_map(|it| it.parts.clone()));
+            all
+        };
         let (mut names, mut inodes) = (names_of(self), inodes_of(self));
         let mut unread = vec![(volume, Place::Directory)];
         while let Some((home, from)) = unread.pop() {
@@ -136,7 +150,7 @@ impl Picture {
                 assert_eq!(inodes.remove(&id), change.before, "{id}");
                 inodes.extend(change.after.map(|it| (id, it)));
             }
-            let is_new = |child: Id| !self.0.keys().any(|it| it.is_under(&child));
+            let is_new = |child: Id| !self.0.keys().any(|it| it.is_under(&child.unstriped()));
             let children = found.children.iter().filter(|it| it.may_have_changed || is_new(it.id));
             unread.extend(children.map(|it| (it.id, Place::Directory)));
             unread.extend((found.reached < Place::End).then_some((home, found.reached)));

@@ -25,15 +25,28 @@ pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
     let mut admin_client = AdminClient::new(&dialer);
     let (id, path) = (object.existing()?.id, object.shown());
     let (shard, subtree) = admin_client.locate(id).await?;
+    let mut stripes = Vec::new();
+    for stripe in id.stripes() {
+        stripes.push(admin_client.locate(stripe).await?.0);
+    }
     dialer.refresh().await;
     let cluster = dialer.cluster();
-    let server =
-        &cluster.host_of(shard).context("its server has only just joined; try again")?.name;
-    let report =
+    let name_of = |shard| {
+        let host = cluster.host_of(shard).context("its server has only just joined; try again");
+        host.map(|it| it.name.as_str())
+    };
+    let (server, stripes) =
+        (name_of(shard)?, anyhow::Result::<Vec<_>>::from_iter(stripes.into_iter().map(name_of))?);
+    let mut report =
         json!({"path": path, "server": server, "shard": shard, "id": id, "subtree": subtree});
-    output.print(&report, || match cluster.server(shard).filter(|own| own.name != *server) {
+    let mut text = match cluster.server(shard).filter(|own| own.name != server) {
         Some(own) => format!("{path} is served by {server}, which stands in for {}", own.name),
         None => format!("{path} is served by {server}"),
-    });
+    };
+    if id.is_striped() {
+        report["stripes"] = json!(stripes);
+        text += &format!(", and its stripes by {}", stripes.join(", "));
+    }
+    output.print(&report, || text);
     Ok(())
 }

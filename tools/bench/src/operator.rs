@@ -99,7 +99,11 @@ impl Operator {
     pub async fn subdirectories(&self, path: &str) -> Result<u64> {
         let mut admin_client = AdminClient::new(self.dialer()?);
         let dir = admin_client.resolve(&format!("{}/{path}", self.directory)).await?.id;
-        Ok(admin_client.inode(dir).await?.nlink.saturating_sub(2).into())
+        let mut count = 0;
+        for holder in dir.name_holders() {
+            count += u64::from(admin_client.inode(holder).await?.nlink.saturating_sub(2));
+        }
+        Ok(count)
     }
 
     /// Any other server, and a different one each time.

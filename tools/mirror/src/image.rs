@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::changes::Named;
 use baton_protocol::stored::Value;
+use baton_protocol::stripes::merge_inodes;
 use baton_protocol::{Entry, Id, Inode, Name, NameHash, WINDOW};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -48,19 +49,32 @@ impl Image {
     }
 
     pub async fn inode(&self, id: Id) -> Result<Inode> {
+        let stripes = try_join_all(id.stripes().map(|it| self.own_inode(it))).await?;
+        Ok(merge_inodes(&self.own_inode(id).await?, &stripes))
+    }
+
+    async fn own_inode(&self, id: Id) -> Result<Inode> {
         let item = self.tree().get(keys::inode(id)).await?;
         Ok(Inode::load(&item.with_context(|| format!("the mirror lacks the inode {id}"))?.value)?)
     }
 
     pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Option<Entry>> {
-        let item = self.tree().get(Prefix::of(dir).name(name.hashed())).await?;
+        let item = self.tree().get(Prefix::of(dir.stripe_for(name)).name(name.hashed())).await?;
         Ok(item.as_ref().map(named).transpose()?.filter(|it| it.name == *name).map(|it| it.entry))
     }
 
     /// In order of their hashes. There are fewer than `most` only at the directory's end.
     pub async fn names(&self, dir: Id, after: NameHash, most: usize) -> Result<Vec<Named>> {
-        let keys = Prefix::of(dir).names_from(NameHash(after.0 + 1));
-        self.tree().first(keys, most).await?.iter().map(named).collect()
+        let mut names = Vec::new();
+        for home in dir.name_holders() {
+            let keys = Prefix::of(home).names_from(NameHash(after.0 + 1));
+            for item in self.tree().first(keys, most).await? {
+                names.push(named(&item)?);
+            }
+        }
+        names.sort_by_cached_key(|it| it.name.hashed());
+        names.truncate(most);
+        Ok(names)
     }
 
     /// All of the first window that has any bytes, from the one with this number on. Empty if there is none.

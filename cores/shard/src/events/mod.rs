@@ -35,7 +35,7 @@ pub fn add(cx: &mut Context, id: Id, actor: Actor, action: Action) {
 }
 
 pub fn dentry(dir: Id, name: &Name) -> Dentry {
-    Dentry { dir, name: name.clone() }
+    Dentry { dir: dir.unstriped(), name: name.clone() }
 }
 
 /// What a link, an unlink or a rename does. Only these can span shards.
@@ -60,6 +60,10 @@ pub fn add_for_verdict(cx: &mut Context, id: Id, parts: &[(Id, Vec<Step>)]) -> R
         return Ok(());
     }
     let mut steps = parts.iter().flat_map(|(_, steps)| steps);
+    // It only sets the attributes of a striped directory.
+    if !steps.clone().any(|it| matches!(it, Step::Name { .. })) {
+        return Ok(());
+    }
     let Some(Step::Event(actor, action)) = steps.find(|it| matches!(it, Step::Event(..))) else {
         return Err(Error::Raced);
     };

@@ -5,7 +5,7 @@ use baton_protocol::codec::encoded_len;
 use baton_protocol::message::Listing;
 use baton_protocol::{Entry, Error, Extent, Id, Ino, Inode, Kind, Name, Op};
 
-use super::{Draft, Written, check_new, plan};
+use super::{Birth, Draft, Written, check_new, plan};
 use crate::state::Step;
 use crate::waiting::{Halt, Wait};
 
@@ -29,8 +29,9 @@ impl Draft<'_> {
             if data.len() > if new.kind == Kind::File { DATA_MAX } else { 0 } {
                 return Err(Error::Invalid.into());
             }
-            check_new(new)?;
-            let entry @ Entry { id, .. } = self.next_entry(dir, new.kind, ino)?;
+            let Birth { entry: entry @ Entry { id, .. }, new } =
+                self.birth((dir, name), new, ino)?;
+            check_new(&new)?;
             // The directory's inode is judged and stamped once, but counts each subdirectory.
             if judged.replace(new.rules) != Some(new.rules) || id.is_directory() {
                 new.rules.into_iter().try_for_each(|it| self.step(dir, &Step::Ruled(it)))?;

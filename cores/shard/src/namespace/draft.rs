@@ -66,6 +66,10 @@ pub struct Draft<'a> {
     /// Whether reads wait for the intents of transactions. It is off only for a transaction that
     /// has already won its intents, and for the bytes of a file whose intents cannot end.
     pub heeds_intents: bool,
+    /// Whether new directories inherit a [policy of stripes](baton_protocol::stripes::Policy), as from level 18 on.
+    pub heeds_policies: bool,
+    /// Whether that is applied to them. It is not for a client that could not use the directory.
+    pub may_stripe: bool,
     pub change: Change,
     seen: Cell<Lsn>,
 }
@@ -90,6 +94,8 @@ impl<'a> Draft<'a> {
             blind_fences: 0,
             generation: 0,
             heeds_intents: true,
+            heeds_policies: false,
+            may_stripe: false,
             change,
             seen,
         }

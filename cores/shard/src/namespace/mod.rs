@@ -9,6 +9,7 @@ mod extents;
 mod past;
 mod permission;
 mod steps;
+mod stripes;
 mod versions;
 mod volumes;
 mod window;
@@ -26,6 +27,7 @@ pub use self::data::layout_weight;
 pub use self::draft::{Change, Draft};
 pub use self::past::PastView;
 pub use self::steps::{Plan, plan, trial};
+use self::stripes::Birth;
 pub use self::window::{Wear, Written, window_range};
 use crate::format::{COUNT_LIMIT, Key, are_counts};
 use crate::state::{Edit, NUMBERS_AT_RISK, Step};
@@ -54,14 +56,8 @@ impl Draft<'_> {
         new: &NewInode,
         ino: Ino,
     ) -> Result<Entry, Halt> {
-        let entry = self.next_entry(dir, new.kind, ino)?;
-        self.bear(dir, name, new, entry).map(|()| entry)
-    }
-
-    fn next_entry(&mut self, dir: Id, kind: Kind, ino: Ino) -> Result<Entry, Halt> {
-        let id =
-            if kind == Kind::Directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
-        Ok(Entry { id, ino, kind })
+        let Birth { entry, new } = self.birth((dir, name), new, ino)?;
+        self.bear(dir, name, &new, entry).map(|()| entry)
     }
 
     /// Makes an inode whose id has been chosen, and its first name.
@@ -86,6 +82,7 @@ impl Draft<'_> {
                 let allocator = DirAllocator { subdirectories: 0, blind_fences, generation };
                 self.put(id, Key::DirAllocator, Some(&allocator));
             }
+            self.put_stripes(id, inode);
         }
     }
 

@@ -131,7 +131,10 @@ impl<'a> PastView<'a> {
     ) -> Vec<(Name, Entry, Option<Box<PastInode>>)> {
         let mut room = REPLY_BYTES;
         let mut inode_of = |id: Id| {
-            let is_at_hand = room > 0 && self.ownership.owns(id) && !self.draft.budget.is_spent();
+            let is_at_hand = room > 0
+                && !id.is_striped()
+                && self.ownership.owns(id)
+                && !self.draft.budget.is_spent();
             let inode = is_at_hand.then(|| self.inode(id))?.ok()?;
             let found = self.with_layout(id, inode, SMALL_LAYOUT_BYTES.min(room / 4));
             room = room.saturating_sub(found.bytes());

@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Ids, Need};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::volume::check_boundary;
 use baton_protocol::{
-    ANCESTRY_MAX, Entry, Error, Grounds, Id, Inode, Kind, Name, Op, Rename, snapshot,
+    ANCESTRY_MAX, AttrChange, Entry, Error, Grounds, Id, Inode, Kind, Name, Op, Rename, snapshot,
 };
 
 use super::draft::Draft;
 use super::permission::open_to_its_owner;
+use super::stripes::{restamping, setting, throughout};
 use crate::format::Key;
 use crate::state::{Edit, Step};
 use crate::waiting::Halt;
@@ -36,12 +38,14 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
         }
         Op::Unlink { dir, name: old, entry, grounds } => {
             check_boundary(*dir, *entry)?;
-            let steps = [(*dir, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)];
-            grounded(*dir, Some(*entry), *grounds).chain(steps).collect()
+            let step = (*dir, name(old, Some(*entry), None, Error::Raced));
+            grounded(*dir, Some(*entry), *grounds).chain([step]).chain(unnamed(*entry)).collect()
         }
         Op::RemoveVolume { name: old, entry } if entry.id.is_volume() => {
-            vec![(Id::ROOT, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)]
+            let step = (Id::ROOT, name(old, Some(*entry), None, Error::Raced));
+            [step].into_iter().chain(unnamed(*entry)).collect()
         }
+        Op::SetAttr { id, change } if id.is_striped() => throughout(*id, setting(change)).collect(),
         Op::Rename(rename) => {
             let Rename { from_dir, entry, to_dir, replaced, exchange, .. } = **rename;
             check_boundary(from_dir, entry)?;
@@ -53,11 +57,21 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
             steps.extend([
                 (from_dir, name(&rename.from_name, Some(entry), returning, Error::Raced)),
                 (to_dir, name(&rename.to_name, replaced, Some(entry), Error::Raced)),
-                renamed(entry, to_dir),
             ]);
-            steps.extend(
-                replaced.map(|it| if exchange { renamed(it, from_dir) } else { unnamed(it) }),
-            );
+            steps.extend(renamed(entry, to_dir));
+            match replaced {
+                Some(it) if exchange => steps.extend(renamed(it, from_dir)),
+                Some(it) => steps.extend(unnamed(it)),
+                None => {}
+            }
+            // A subdirectory passes from the link count of one stripe to that of another.
+            let mut named = [entry].into_iter().chain(replaced);
+            if from_dir != to_dir
+                && !rename.changes_parent()
+                && named.any(|it| it.id.is_directory())
+            {
+                steps.extend(restamping(from_dir.unstriped()));
+            }
             steps
         }
         _ => return Err(Error::Invalid),
@@ -91,13 +105,17 @@ fn grounded(
     ruled.into_iter().chain(owned)
 }
 
-fn renamed(entry: Entry, into: Id) -> (Id, Step) {
-    let is_directory = entry.id.is_directory();
-    (entry.id, if is_directory { Step::Reparent(into) } else { Step::Relink { entry, by: 0 } })
+fn renamed(entry: Entry, into: Id) -> impl Iterator<Item = (Id, Step)> {
+    let step = match entry.id.is_directory() {
+        true => Step::Reparent(into.unstriped()),
+        false => Step::Relink { entry, by: 0 },
+    };
+    [(entry.id, step)].into_iter().chain(restamping(entry.id))
 }
 
-fn unnamed(entry: Entry) -> (Id, Step) {
-    (entry.id, if entry.id.is_directory() { Step::Retire } else { Step::Relink { entry, by: -1 } })
+fn unnamed(entry: Entry) -> impl Iterator<Item = (Id, Step)> {
+    let step = if entry.id.is_directory() { Step::Retire } else { Step::Relink { entry, by: -1 } };
+    throughout(entry.id, step)
 }
 
 /// Returns the steps that keep the rename from making a cycle.
@@ -113,11 +131,13 @@ fn check_rename(rename: &Rename) -> Result<Vec<(Id, Step)>, Error> {
             return Err(if moves_directory { Error::NotDirectory } else { Error::IsDirectory });
         }
         // Taken in order, the steps would empty it first.
-        Some(id) if !rename.exchange && id == rename.from_dir => return Err(Error::NotEmpty),
+        Some(id) if !rename.exchange && id == rename.from_dir.unstriped() => {
+            return Err(Error::NotEmpty);
+        }
         _ => {}
     }
     let returning = rename.replaced.filter(|it| rename.exchange && it.id.is_directory());
-    if rename.from_dir == rename.to_dir || !(moves_directory || returning.is_some()) {
+    if !rename.changes_parent() || !(moves_directory || returning.is_some()) {
         return Ok(Vec::new());
     }
     if rename.ancestry.len() > ANCESTRY_MAX {
@@ -128,7 +148,7 @@ fn check_rename(rename: &Rename) -> Result<Vec<(Id, Step)>, Error> {
         let upward = std::iter::successors(Some(from), |dir| parents.get(dir).copied());
         upward.take(parents.len() + 2).collect()
     };
-    let (from, to) = (climb(rename.from_dir), climb(rename.to_dir));
+    let (from, to) = (climb(rename.from_dir.unstriped()), climb(rename.to_dir.unstriped()));
     // A directory that is not on the way from its new parent to the root is not above that parent.
     let is_rooted = |climb: &[Id]| climb.last() == Some(&Id::ROOT);
     let is_sound = from.last() == to.last() && from.len() <= parents.len() + 1
@@ -191,6 +211,10 @@ impl Draft<'_> {
                 inode.nlink =
                     inode.nlink.checked_add_signed((*by).into()).ok_or(Error::TooLarge)?;
             }
+            Step::SetAttr { change, is_touch } => {
+                let change = AttrChange { is_touch: *is_touch, ..AttrChange::clone(change) };
+                return self.set_attr_of_copy(id, &change);
+            }
             Step::Reparent(parent) => inode.parent = Some(*parent),
             Step::Retire if !self.has_names(id)? => {
                 self.close_catalog(id)?;
@@ -223,6 +247,9 @@ impl Draft<'_> {
         let gained = i32::from(subdirectories(to)) - i32::from(subdirectories(from));
         inode.nlink = inode.nlink.checked_add_signed(gained).ok_or(Error::TooLarge)?;
         inode.mtime = inode.mtime.raised_to(self.wall);
+        if dir.is_stripe() && !is_off(Defence::StripesCountTheirChanges) {
+            inode.count_change_of_names();
+        }
         self.put(dir, Key::Directory, Some(&inode));
         self.end(Cap::Times(dir));
         Ok(())
@@ -236,7 +263,9 @@ impl Draft<'_> {
         (from, to): (Option<Entry>, Option<Entry>),
         or: Error,
     ) -> Result<(), Halt> {
-        if from.is_none() {
+        if !dir.is_place_for(name) {
+            return Err(Error::Invalid.into());
+        } else if from.is_none() {
             snapshot::check_new_name(dir, name)?;
         }
         let hash = name.hashed();

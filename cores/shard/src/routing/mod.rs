@@ -65,8 +65,13 @@ impl Routing {
     }
 
     fn expects(&self, cx: &Context, id: Id) -> bool {
-        let mut expected = self.arriving.values();
-        expected.any(|(dir, until)| id.is_under(dir) && cx.now() < *until)
+        self.expected_from(cx, id).is_some()
+    }
+
+    /// The shard that has offered a subtree with this id. It may go on serving that for a while.
+    pub fn expected_from(&self, cx: &Context, id: Id) -> Option<ShardId> {
+        let mut expected = self.arriving.iter();
+        expected.find(|(_, (dir, until))| id.is_under(dir) && cx.now() < *until).map(|it| *it.0)
     }
 
     /// As [`Routing::route`], but the news may never come: the owner may be cut off from us and not

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_protocol::events::{Action, Actor};
 use baton_protocol::message::Cap;
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::{Entry, Error, Id, Name, Rules};
+use baton_protocol::{AttrChange, Entry, Error, Id, Name, Rules};
 use serde::{Deserialize, Serialize};
 
 /// Names one transaction for ever. Its call does not, since a client can give two calls one number.
@@ -64,6 +64,8 @@ pub enum Step {
     Ruled(Rules),
     /// From level 18 on. It does nothing. The coordinator adds this event as it decides to commit.
     Event(Box<Actor>, Box<Action>),
+    /// This striped directory, or this stripe, takes the change. From level 18 on.
+    SetAttr { change: Box<AttrChange>, is_touch: bool },
 }
 
 /// Whether these steps of one part change nothing, so that it leaves no record.
@@ -78,6 +80,7 @@ impl Step {
             Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
             Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
             Step::Event(..) => None,
+            Step::SetAttr { .. } => Some(Cap::Inode(id)),
             Step::Verify(_) | Step::Needs(..) | Step::Trial | Step::Ruled(_) => None,
         }
     }

@@ -54,6 +54,10 @@ impl Mailbox {
         txn_message: TxnMessage,
         hops: u8,
     ) {
+        // Its dirty keys may take a second to be sent ahead, and intents would hide their names for as long.
+        if let Some(exporter) = routing.expected_from(cx, to).filter(|_| hops > 0) {
+            cx.io.tell(exporter, Message::Txn { to, txn_message: txn_message.clone(), hops: 0 });
+        }
         match (routing.route(cx, to), hops.checked_sub(1)) {
             (Some((_, shard)), Some(hops)) => {
                 cx.io.tell(shard, Message::Txn { to, txn_message, hops })
@@ -70,5 +74,27 @@ impl Mailbox {
     pub fn check_invariants(&self, cx: &Context) {
         assert!(self.outgoing.iter().map(|it| it.0).chain([cx.log.latest]).is_sorted());
         assert!(self.early.len() <= EARLY_MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{Seq, SessionId};
+
+    use super::*;
+    use crate::state::{Call, TxnId};
+    use crate::testkit::*;
+
+    #[test]
+    fn a_message_for_a_subtree_on_offer_also_goes_once_to_the_shard_that_still_serves_it() {
+        let (mut cx, mut mailbox, mut routing) =
+            (context(), Mailbox::default(), Routing::default());
+        routing.set_arriving(OTHER_SHARD, Some((directory(), cx.now() + LEASE)));
+        let call = Call { session: SessionId(1), seq: Seq(1) };
+        for (hops, sent) in [(3, 1), (0, 0)] {
+            let vote = TxnMessage::Finished { txn: TxnId(1), call, part: 0 };
+            mailbox.forward(&mut cx, &routing, directory(), vote, hops);
+            assert_eq!((told(&mut cx).len(), mailbox.take_early().len()), (sent, 1));
+        }
     }
 }

@@ -162,7 +162,7 @@ impl Survey {
             homes.extend(
                 ancestors.filter(|it| dirs.parent(*it).is_none()).filter_map(|it| it.birthplace()),
             );
-            homes.remove(&Id::ROOT);
+            let homes = homes.into_iter().map(Id::unstriped).filter(|it| *it != Id::ROOT).collect();
             self.scan(client, homes, &unknown, if has_files { FILES_KEPT } else { 0 }).await?;
             return Ok(true);
         }

@@ -10,6 +10,7 @@
 //! | 5, every sync finishes in a bounded time | [`progress`] |
 //! | Exactly once and in order | [`names`], and [`contents`] for appends |
 //! | No inode number or id is used twice | `numbers` |
+//! | A striped directory's times show every change | `stripes` |
 
 pub mod attributes;
 pub mod contents;
@@ -21,6 +22,7 @@ pub mod names;
 mod neighbours;
 mod numbers;
 pub mod progress;
+mod stripes;
 mod vouchers;
 
 use std::fmt;
@@ -64,6 +66,7 @@ fn answers(history: &History) -> Verdict {
         attributes::check(&file)?;
         locks::check(&file)?;
     }
+    stripes::check(history)?;
     names::check(history)
 }
 

@@ -85,7 +85,8 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let (shard, link) = (host.id, LinkId(cluster.serial().into()));
     trace!(pid.machine(), "linked to s{shard} on {:?} as {link:?}", host.pid.machine());
     let (name, rights) = (format!("c{client}"), cluster.rights_of(client));
-    host.tell(Input::Speaks { session: session_of(client), wire: cluster.settings.wire });
+    let wire = cluster.wires.borrow().get(&client).copied().unwrap_or(cluster.settings.wire);
+    host.tell(Input::Speaks { session: session_of(client), wire });
     host.tell(Input::Linked { link, session: session_of(client), name, rights });
 
     let upstream = Upstream(host.inbox.clone(), link);

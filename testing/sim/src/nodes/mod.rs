@@ -13,6 +13,7 @@ mod server;
 mod shard;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub struct Settings {
     pub unpacks: bool,
     /// Programs also copy and empty directories.
     pub copies_trees: bool,
+    /// Most directories of a random run are striped.
+    pub has_stripes: bool,
     /// Clients share three root-squashed credentials, after a first that has given them the root.
     pub squashed: bool,
     /// Random runs also have thin links, and stalls of single logs and pages.
@@ -87,6 +90,7 @@ impl Default for Settings {
             cell: 8,
             unpacks: false,
             copies_trees: false,
+            has_stripes: false,
             squashed: false,
             is_strained: false,
             hedges: false,
@@ -139,6 +143,8 @@ pub struct Shared {
     pub generation: Cell<u64>,
     /// The workload has been laid out, which takes no faults.
     pub has_begun_faults: Cell<bool>,
+    /// The clients whose wire is another than that of the settings.
+    pub wires: RefCell<BTreeMap<usize, u16>>,
     servers: RefCell<Vec<Option<Server>>>,
     running: RefCell<Vec<Rc<Running>>>,
     /// The links of shards that stopped while they were cut off, whose clients have not seen them close.
@@ -179,6 +185,7 @@ impl Cluster {
             has_begun_faults: Cell::default(),
             history: RefCell::new(History { leases: settings.leases, ..History::default() }),
             events: RefCell::default(),
+            wires: RefCell::default(),
             servers: RefCell::new(vec![None; settings.servers]),
             running: RefCell::default(),
             half_open: RefCell::default(),

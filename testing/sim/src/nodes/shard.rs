@@ -270,6 +270,13 @@ impl Running {
             Event::TailRecovered { .. } | Event::FencedBlind { .. } => {
                 unreachable!("no log names witnesses")
             }
+            Event::Crowded { stripes, .. } => {
+                let (servers, rules) = (Vec::from_iter(cluster.shards()), Default::default());
+                for wish in baton_balancer::Dealer::deal(stripes, self.id, &servers, &rules) {
+                    self.tell(Input::Move { dir: wish.dir, to: wish.to });
+                }
+                "stripes: dealt to a crowd"
+            }
             Event::MoveDropped { .. } => "move: dropped before the export",
             Event::Exported { .. } => "move: exported",
             Event::Imported { .. } => "move: imported",

@@ -7,6 +7,7 @@ mod gateways;
 mod keepers;
 mod slow_store;
 pub mod snapshots;
+mod stripes;
 mod volumes;
 
 use std::time::Duration;
@@ -62,6 +63,7 @@ fn settings(unpacks: bool) -> Settings {
         cell,
         unpacks,
         copies_trees: false,
+        has_stripes: false,
         squashed: false,
         is_strained: false,
         hedges: !world().seed.is_multiple_of(3),
@@ -163,11 +165,24 @@ pub async fn run_with_keepers() {
     // The audit would need gateways, or meet the mapped file that only a whole run empties.
     let is_abandoned = mode != Gateways && seed % 7 != 3 && dice.chance(0.2);
     let keepers = some_keepers();
-    carry_out(Run { unpacks: seed % 4 >= 2 || mode == Trees, mode, keepers, is_abandoned }).await;
+    let unpacks = seed % 4 >= 2 || mode == Trees;
+    carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes: false }).await;
+}
+
+/// Most directories are striped. The seeds take most other modes in turn.
+pub async fn run_with_stripes() {
+    use Mode::*;
+    let modes = [Plain, Snapshots, Plain, Squashed, Strained, Volumes, Trees];
+    let seed = world().seed;
+    let mode = modes[seed as usize % modes.len()];
+    let (unpacks, keepers) = (seed % 4 >= 2 || mode == Trees, some_keepers());
+    let is_abandoned = mode == Plain && seed % 7 != 3 && world().dice.chance(0.1);
+    carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes: true }).await;
 }
 
 async fn run_with(unpacks: bool, mode: Mode) {
-    carry_out(Run { unpacks, mode, keepers: usual_keepers(), is_abandoned: false }).await;
+    let keepers = usual_keepers();
+    carry_out(Run { unpacks, mode, keepers, is_abandoned: false, has_stripes: false }).await;
 }
 
 fn some_keepers() -> usize {
@@ -195,16 +210,18 @@ struct Run {
     mode: Mode,
     keepers: usize,
     is_abandoned: bool,
+    has_stripes: bool,
 }
 
-async fn carry_out(Run { unpacks, mode, keepers, is_abandoned }: Run) {
+async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Run) {
     let world = world();
     let is_strained = mode == Mode::Strained || mode == Mode::Snapshots && world.seed % 24 < 4;
     world.limit_steps(STEPS_MAX);
     let (dice, squashed) =
         (&world.dice, mode == Mode::Squashed || is_strained && world.seed % 8 >= 4);
-    let mut settings = Settings { squashed, is_strained, keepers, ..settings(unpacks) };
-    if keepers > 0 && (is_abandoned || settings.upgraded_at == Duration::MAX) {
+    let mut settings =
+        Settings { squashed, is_strained, keepers, has_stripes, ..settings(unpacks) };
+    if keepers > 0 && (is_abandoned || has_stripes || settings.upgraded_at == Duration::MAX) {
         settings.upgraded_at = Duration::ZERO;
     }
     if is_strained && squashed && dice.chance(0.5) {
@@ -225,6 +242,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned }: Run) {
     let is_chase = dice.chance(0.3)
         && !unpacks
         && !is_abandoned
+        && !has_stripes
         && matches!(mode, Mode::Plain | Mode::Squashed);
     let cluster = Cluster::start(if is_chase { chase::adapt(settings) } else { settings });
     let (net, store) = (world.net.weather.get(), world.store.weather.get());
@@ -237,6 +255,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned }: Run) {
             let root = cluster.client();
             let change = AttrChange { uid: Some(1), ..AttrChange::default() };
             root.client.setattr(Id::ROOT, change).await.expect("no fault has begun");
+            Box::pin(stripes::give_policy(&cluster, &root, Id::ROOT)).await;
             root.client.shutdown().await.expect("no fault has begun");
         }
         match (is_chase, mode) {

@@ -30,6 +30,7 @@ mod seeds;
 mod shown;
 mod snapshots;
 mod stage;
+mod stripes;
 mod takeovers;
 mod traps;
 mod turns;

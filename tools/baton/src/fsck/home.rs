@@ -82,7 +82,7 @@ impl Job {
             }
             shown => shown?,
         };
-        let Contents { directory, children, names, files, versions, next, is_damaged } =
+        let Contents { directory, children, mut names, files, versions, next, is_damaged } =
             Contents::of(&shown)?;
         if is_damaged {
             found.problems.push(Problem::refused(home, Error::Corrupt));
@@ -90,8 +90,9 @@ impl Job {
         if self.from.is_empty() && scope.has_metadata && scope.reads(home) {
             found.check_pages(client, scope, &shown).await?;
         }
-        if let Some(inode) = directory.filter(|inode| inode.nlink > 0) {
-            found.add_inode(home, &inode);
+        let directory = directory.filter(|inode| inode.nlink > 0);
+        if let Some(inode) = &directory {
+            found.add_inode(home, inode);
             self.directory = Some((inode.nlink, inode.ctime));
         }
         let mut blocks = BTreeSet::new();
@@ -124,6 +125,15 @@ impl Job {
             let changed = if is_whole { Problem::AT_ONE_MOMENT } else { changed };
             found.report(Fault::LinkCount, (home, changed), detail);
         }
+        if let Some(Inode { ino, kind, .. }) = directory {
+            // They live exactly as long as it does, as if it had a name for each.
+            for id in home.stripes() {
+                names.push((
+                    Name::new(format!("(stripe {})", id.serial()))?,
+                    Entry { id, ino, kind },
+                ));
+            }
+        }
         let rest = next.map(|from| Job { from, ..self });
         Ok(Findings { names, in_doubt: shown.in_doubt, rest, children, ..found })
     }
@@ -135,7 +145,8 @@ impl Findings {
     }
 
     fn add_inode(&mut self, id: Id, inode: &Inode) {
-        *if id.is_directory() { &mut self.counts.directories } else { &mut self.counts.files } += 1;
+        *if id.is_directory() { &mut self.counts.directories } else { &mut self.counts.files } +=
+            u64::from(!id.is_stripe());
         self.inodes.push((id, Linked::of(id, inode)));
         self.usages.add(id, inode);
         if id.is_directory() != (inode.kind == Kind::Directory) {

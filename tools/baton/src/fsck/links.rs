@@ -26,7 +26,7 @@ struct Claim {
 
 impl Claim {
     fn of_name(dir: Id, Entry { id, ino, kind }: Entry) -> Claim {
-        Claim { ino, kind, parent: id.is_directory().then_some(dir) }
+        Claim { ino, kind, parent: id.is_directory().then(|| dir.unstriped()) }
     }
 }
 

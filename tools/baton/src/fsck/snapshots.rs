@@ -122,7 +122,7 @@ impl View<'_> {
             Some(it) if (it.ino, it.kind) != (entry.ino, entry.kind) => {
                 (Fault::Mismatch, "another inode")
             }
-            Some(it) if it.parent.is_some_and(|it| it != dir) => {
+            Some(it) if it.parent.is_some_and(|it| it != dir.unstriped()) => {
                 (Fault::WrongParent, "a directory whose `..` is another")
             }
             Some(_) => return Ok(None),

@@ -6,7 +6,7 @@ mod confinement;
 pub mod du;
 mod faults;
 pub mod import;
-mod jobs;
+pub mod jobs;
 mod leases;
 mod place;
 pub mod restore;

@@ -1,4 +1,5 @@
-//! One shot at full size: thousands of clients make only its metadata calls, at a fixed rate, on one shard.
+//! One shot at full size: thousands of clients make only its metadata calls, at a fixed rate.
+//! It is on one shard, unless `baton stripe` has named its `frames` and `logs`.
 //!
 //! A task sends the fifteen requests that the library sends for `night --only shot`. Its frames are holes after a few bytes.
 
@@ -74,7 +75,8 @@ struct Held {
     token: Token,
 }
 
-async fn create(client: &WireClient, dir: Id, name: Name) -> Result<Held> {
+async fn create(client: &Arc<WireClient>, dir: Id, name: Name) -> Result<Held> {
+    let dir = dir.stripe_for(&name);
     let handled = vec![Cap::Name(dir, name.hashed()), Cap::Times(dir)];
     let new = NewInode { kind: Kind::File, mode: 0o644, ..NewInode::default() };
     let posted = client.post(Op::Create { dir, name, new, write: true }, handled);
@@ -83,7 +85,12 @@ async fn create(client: &WireClient, dir: Id, name: Name) -> Result<Held> {
     Ok(Held { entry, token })
 }
 
-fn flush(client: &WireClient, file: Held, data: &'static [u8], then: Option<Release>) -> Posted {
+fn flush(
+    client: &Arc<WireClient>,
+    file: Held,
+    data: &'static [u8],
+    then: Option<Release>,
+) -> Posted {
     let flush = Flush {
         id: file.entry.id,
         token: file.token,
@@ -114,8 +121,15 @@ impl Crowd {
         Duration::from_secs_f64(task as f64 / self.flags.tasks_per_second)
     }
 
-    async fn render(&self, run: &Run, client: &WireClient, shot: Shot, task: u64) -> Result<()> {
-        client.read(Op::Lookup { dir: shot.root, name: Name::new("logs")?, whole: true }).await?;
+    async fn render(
+        &self,
+        run: &Run,
+        client: &Arc<WireClient>,
+        shot: Shot,
+        task: u64,
+    ) -> Result<()> {
+        let name = Name::new("logs")?;
+        client.read(Op::Lookup { dir: shot.root.stripe_for(&name), name, whole: true }).await?;
         let log = create(client, shot.logs, Name::new(format!("task{task:07}.log"))?).await?;
         client.read(Op::GetAttr { id: shot.scene, whole: true }).await?;
         client.read(Op::GetAttr { id: shot.frames, whole: false }).await?;
@@ -131,6 +145,7 @@ impl Crowd {
         flush(client, image, FRAME_HEADER, None).outcome().await?;
         let release = Op::Release { id: entry.id, token, release: Release::Hold };
         closes.push(client.post(release, Vec::new()));
+        let dir = dir.stripe_for(&from);
         let names = [&from, &to].map(|it| Cap::Name(dir, it.hashed()));
         let handled = [&names[..], &[Cap::Inode(entry.id), Cap::Times(dir)]].concat();
         let rename = Op::Rename(Box::new(Rename::plain((dir, from), entry, (dir, to))));
@@ -147,9 +162,9 @@ impl Crowd {
     }
 
     /// The frame that was renamed must be there, and whole.
-    async fn audit(client: &WireClient, shot: Shot, task: u64) -> Result<()> {
+    async fn audit(client: &Arc<WireClient>, shot: Shot, task: u64) -> Result<()> {
         let name = frame(task, 0, "exr")?;
-        let lookup = Op::Lookup { dir: shot.frames, name, whole: false };
+        let lookup = Op::Lookup { dir: shot.frames.stripe_for(&name), name, whole: false };
         let facts = client.read(lookup).await?;
         let is_whole =
             |fact: &Fact| matches!(fact, Fact::Inode { inode, .. } if inode.size == FRAME_BYTES);
@@ -157,7 +172,7 @@ impl Crowd {
         Ok(())
     }
 
-    async fn work(&self, run: &Run, client: &WireClient, shot: Shot, number: u32) {
+    async fn work(&self, run: &Run, client: &Arc<WireClient>, shot: Shot, number: u32) {
         let tasks = (u64::from(number)..).step_by(self.settings.clients as usize);
         let tasks = Vec::from_iter(tasks.take_while(|it| self.due(*it) < self.settings.end()));
         let render = async |task: &u64| {
@@ -191,13 +206,10 @@ impl Workload for Crowd {
         };
         let Some((library, shot)) = run.see_through(find).await else { return };
         let client = WireClient::new(library.dialer.twin(), shot.shard);
-        let link = async {
-            if !library.dials_early {
-                run.sleep_until(self.due(number.into())).await;
-            }
-            client.run().await
-        };
-        tokio::select! { () = link => {}, () = self.work(&run, &client, shot, number) => {} }
+        if library.dials_early {
+            client.dial_early();
+        }
+        self.work(&run, &client, shot, number).await;
         client.say_goodbye();
         run.record().count(Phase::Measured, Count::Links, client.links_made());
     }

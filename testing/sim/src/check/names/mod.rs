@@ -312,7 +312,8 @@ fn steps(
                 dir.file(Ino(serial))
             };
             let fits = |id: &&Id| {
-                id.is_directory() == *directory && id.birthplace() == Some(dir.alloc_dir())
+                id.is_directory() == *directory
+                    && id.birthplace() == Some(dir.stripe_for(name).alloc_dir())
             };
             let guesses = foundlings.iter().filter(fits).filter(|_| call.end == NEVER).copied();
             let ids = guesses.chain([found.unwrap_or(unseen)]);

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::{Entry, Id, Kind, Origin, ShardId};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use program::{Mix, Program};
 
 use crate::nodes::{Actor, Cluster, Rogue, drift, name};
@@ -67,7 +67,8 @@ pub async fn run_in(cluster: &Cluster, top: Id, prelude: impl Future<Output = Du
         Pid::DIRECTOR.spawn(farm.clone().succeed_a_client(until)),
         Pid::DIRECTOR.spawn(farm.clone().store_and_write(until)),
     ];
-    nemesis::run(&farm, until).await;
+    let shuffle = Box::pin(super::stripes::shuffle(cluster, top, until));
+    join(Box::pin(nemesis::run(&farm, until)), shuffle).await;
 
     trace!(Machine::Director, "ALL IS HEALED");
     farm.closing.set(true);
@@ -81,6 +82,7 @@ impl Farm {
         let mkdir = async |parent, text: &str| {
             founder.create(parent, &name(text), Kind::Directory).await.expect("a new name").id
         };
+        Box::pin(super::stripes::set_policy(cluster, top)).await;
         if dice.chance(0.1) {
             // Deep enough that ids stop growing.
             for _ in 0..21 {
@@ -90,6 +92,7 @@ impl Farm {
         for number in 0..dice.among(1..6) {
             dirs.push(mkdir(dice.pick(&dirs), &format!("n{number}")).await);
         }
+        super::stripes::scatter(cluster, &dirs);
         let mut hot = Vec::new();
         for number in 0..dice.among(1..4) {
             let name = name(&format!("hot{number}"));
@@ -177,7 +180,10 @@ impl Farm {
         while now() < until {
             sleep(dice.up_to(2 * gap)).await;
             for _ in 0..dice.pick(&[1, 1, 3]) {
-                let (dir, to) = (self.any_dir(), self.any_shard());
+                let (mut dir, to) = (self.any_dir(), self.any_shard());
+                if dir.is_striped() && dice.chance(0.8) {
+                    dir = dice.pick(&Vec::from_iter(dir.stripes()));
+                }
                 match dice.chance(0.1) {
                     true => drop(operator.client.move_dir(dir, to).await),
                     false => self.cluster.wish(dir, to),

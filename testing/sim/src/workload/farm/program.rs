@@ -254,6 +254,9 @@ impl Program {
             Verb::Lookup => drop(actor.lookup(dir, &name).await),
             Verb::List => drop(actor.list(dir).await),
             Verb::StatDir if dice.chance(0.2) && !only_reads => actor.chgrp(dir).await.ok()?,
+            Verb::StatDir if dir.is_striped() && dice.chance(0.1) && !only_reads => {
+                actor.utimens(dir, Timestamp((dice.any() >> 2) as i64)).await.ok()?
+            }
             Verb::StatDir => drop(actor.stat(dir).await),
             Verb::Create if dice.chance(0.3) => drop(actor.create(dir, &name, Kind::File).await),
             Verb::Create => {
@@ -268,6 +271,7 @@ impl Program {
             Verb::Mkdir => {
                 let made = actor.create(dir, &name, Kind::Directory).await.ok()?;
                 self.add_dir(made.id);
+                crate::workload::stripes::scatter(&self.farm.cluster, &[made.id]);
                 if self.farm.cluster.settings.unpacks {
                     self.unpack_into(made.id).await?;
                 }

@@ -13,7 +13,7 @@ use baton_protocol::changes::{Change, Named, Place, Question};
 use baton_protocol::{Entry, Id, Kind};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pair::{Page, Pair, joined};
 use super::printer::{Printer, Verb};
@@ -34,6 +34,8 @@ pub struct Comparison {
     /// For each file under a new path, how many of its names are not. A copying program that is not given them all
     /// would part them.
     moved_links: Mutex<FxHashMap<Id, u32>>,
+    /// The striped directories that have been reported as modified, which each of their stripes may show.
+    striped: Mutex<FxHashSet<Id>>,
 }
 
 /// Files that both snapshots have and that have changed, with how many of their names are yet to be found.
@@ -85,7 +87,7 @@ impl Work for Comparison {
                         Some(other) => self.pair.lookup(other, other_era, &name).await?,
                         None => None,
                     };
-                    self.count_new_name(side, dir, entry);
+                    self.count_new_name(side, dir.stripe_for(&name), entry);
                     if side == Side::Newer
                         && !entry.id.is_directory()
                         && self.printer.is_for_copying()
@@ -105,7 +107,8 @@ impl Work for Comparison {
                 for named @ Named { entry: Entry { id, .. }, .. } in names {
                     if id.is_directory() {
                         jobs.push(Job::Search { dir: id, from: Place::FIRST_NAME });
-                    } else if id.home() != dir && self.strays.lock().contains_key(&id)
+                    } else if id.home() != dir.stripe_for(&named.name)
+                        && self.strays.lock().contains_key(&id)
                         || self.moved_links.lock().contains_key(&id)
                     {
                         self.report_if_old(dir, &named).await?;
@@ -123,8 +126,8 @@ impl Work for Comparison {
 
 impl Comparison {
     pub fn new(pair: Pair, printer: Printer) -> Comparison {
-        let (strays, new_names, moved_links) = Default::default();
-        Comparison { pair, printer, strays, new_names, moved_links }
+        let (strays, new_names, moved_links, striped) = Default::default();
+        Comparison { pair, printer, strays, new_names, moved_links, striped }
     }
 
     pub async fn run(self: &Arc<Self>, jobs: &Jobs, volume: Id) -> Result<()> {
@@ -151,7 +154,10 @@ impl Comparison {
         if (found.directory.is_some() || !found.names.is_empty())
             && let Some(path) = self.pair.lasting_path(home).await?
         {
-            if found.directory.is_some_and(|it| it.before != it.after) {
+            let dir = home.unstriped();
+            if found.directory.is_some_and(|it| it.before != it.after)
+                && (!dir.is_striped() || self.striped.lock().insert(dir))
+            {
                 self.printer.print(Verb::Modified, &path, Kind::Directory)?;
             }
             for Change { before, after } in

@@ -8,8 +8,9 @@ use anyhow::{Context, Result};
 use baton_client::{Client, Error};
 use baton_protocol::changes::{Named, Place, Question};
 use baton_protocol::snapshot::{Era, Past, PastRead};
-use baton_protocol::{Entry, Error as Refusal, Id, Name};
+use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash, stripes};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -51,11 +52,20 @@ impl Pair {
     }
 
     pub async fn names(&self, dir: Id, era: Era, from: Place) -> Result<Page> {
-        let question =
-            Question { since: None, from, until: Place::FIRST_FILE, with_layouts: false };
-        let found = self.client.changes(dir, era, question).await?;
-        let names = found.names.into_iter().filter_map(|it| it.after).collect();
-        Ok(Page { names, next: Some(found.reached).filter(|it| *it < Place::FIRST_FILE) })
+        let read = async |home| {
+            let question =
+                Question { since: None, from, until: Place::FIRST_FILE, with_layouts: false };
+            let found = self.client.changes(home, era, question).await?;
+            let names = found.names.into_iter().filter_map(|it| it.after).collect();
+            let resume = match found.reached {
+                Place::Name(NameHash(next)) => Some(NameHash(next.saturating_sub(1))),
+                _ => None,
+            };
+            anyhow::Ok(stripes::Page { names, resume })
+        };
+        let pages = try_join_all(dir.name_holders().map(read)).await?;
+        let stripes::Page { names, resume } = stripes::merge_pages(pages, |it: &Named| &it.name);
+        Ok(Page { names, next: resume.map(|last| Place::Name(NameHash(last.0 + 1))) })
     }
 
     pub async fn lookup(&self, dir: Id, era: Era, name: &Name) -> Result<Option<Entry>> {
@@ -89,7 +99,7 @@ impl Pair {
 
     /// The path of a directory, if the same directories lead to it by the same names in both snapshots.
     pub async fn lasting_path(&self, dir: Id) -> Result<Option<Bytes>> {
-        let (mut below, mut at) = (Vec::new(), dir);
+        let (mut below, mut at) = (Vec::new(), dir.unstriped());
         let mut path = loop {
             let known = self.paths.lock().get(&at).cloned();
             match known {

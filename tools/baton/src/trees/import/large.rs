@@ -181,7 +181,8 @@ impl Copier {
     pub async fn give_attrs(&self, id: Id, old: &Inode, source: &Attrs) -> Result<()> {
         let new = &source.new;
         let missing = new.xattrs.iter().filter(|it| !old.xattrs.contains(it));
-        let extra = old.xattrs.iter().filter(|(name, _)| new.xattrs.iter().all(|it| it.0 != name));
+        let extra =
+            source.xattrs_of(old).filter(|(name, _)| new.xattrs.iter().all(|it| it.0 != name));
         let mut xattrs = Vec::from_iter(extra.map(|it| (it.0.clone(), None, XattrMode::Any)));
         xattrs.extend(missing.cloned().map(|(name, value)| (name, Some(value), XattrMode::Any)));
         let last = AttrChange {
