@@ -1,6 +1,6 @@
 # Promises from which the pages had drifted
 
-We compared `docs/semantics.md` and `docs/security.md` with their text at 61f4243, from which `docs/promises.md` was made.
+We compared `docs/semantics.md` and `docs/security.md` with their text at 61f4243, from which `testing/promises.md` was made.
 
 ## D16: a call that waits for a silent mount delays no other
 The page had gained an exception for renames between shards. That is [fixed](bugs/H90-rename-behind-a-silent-reader.md). It had also excepted a starved thread from the 0.9 s for which a cached name may delay a call.
