@@ -11,7 +11,7 @@
 //! - A whole plan is made at once and carried out a few moves at a time. The next waits until the
 //!   load has been measured afresh.
 //! - No plan is made in a launch wave.
-//! - A slow server is given nothing, and its load counts double.
+//! - A slow server is given nothing. It counts as full, and its load as double.
 //! - What has moved is left alone for a while.
 //!
 //! The one thing that it does ahead of the load is to deal out the cold siblings of what has moved.
@@ -221,6 +221,7 @@ impl Balancer {
         let uneven = threshold(picture);
         servers.retain(|server, &mut (load, utilisation)| {
             let is_full = utilisation >= BUSY_UTILISATION
+                || self.slow.contains(server)
                 || self.overloaded.get(server).is_some_and(|at| now - *at < FRESH);
             load > uneven && (load >= busy || is_full && load >= busy / 10.0)
         });

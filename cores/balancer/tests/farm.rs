@@ -316,7 +316,7 @@ fn a_slow_server_gives_up_even_its_only_hot_directory_and_is_given_nothing() {
     let mut farm = Farm::of(4, 1);
     farm.balancer.set_slow([ShardId(1)].into());
     farm.owners.insert(shot(0), ShardId(1));
-    farm.demand.insert(shot(0), 4000.0);
+    farm.demand.insert(shot(0), 1000.0);
     assert_eq!(farm.run(60).len(), 1);
     assert_ne!(farm.owner(shot(0)), 1);
 

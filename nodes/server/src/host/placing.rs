@@ -10,7 +10,9 @@ use crate::node::Node;
 pub fn deal(node: &Node, from: ShardId, stripes: &[Id]) -> Vec<Move> {
     let cluster = node.dialer.cluster();
     let is_at_home = |it: &ShardId| cluster.host_of(*it).is_some_and(|host| host.shard == *it);
-    let servers = Vec::from_iter(cluster.servers.iter().map(|it| it.shard).filter(is_at_home));
+    let mut servers = Vec::from_iter(cluster.servers.iter().map(|it| it.shard).filter(is_at_home));
+    let slow = node.speeds.slow(baton_net::clock::tick());
+    servers.retain(|it| !slow.contains(it));
     Dealer::deal(stripes, from, &servers, &rules(&node.roster.borrow().orders))
 }
 
