@@ -25,6 +25,7 @@ defences! {
     UnawaitedRevocationsArrive,
     LeasesMove,
     RecordingsMove,
+    ShardsShareClocks,
     EventsWaitForTheLog,
     VerdictsHaveEvents,
     RevocationsMove,

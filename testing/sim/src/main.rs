@@ -62,6 +62,9 @@ struct Arguments {
     /// Stripe most directories. The seeds take most other modes in turn.
     #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots", "levels", "keepers", "no_keepers"])]
     stripes: bool,
+    /// Work in a volume with events, and follow those.
+    #[arg(long, conflicts_with_all = ["unpacks", "digest", "damage", "gateways", "squashed", "slow_store", "strained", "volumes", "trees", "snapshots", "levels", "keepers", "no_keepers"])]
+    events: bool,
     /// Give no seed keepers. It can be combined with any other mode.
     #[arg(long, conflicts_with_all = ["keepers", "digest"])]
     no_keepers: bool,
@@ -79,6 +82,7 @@ async fn workload(arguments: Arguments) {
         (_, true) if arguments.snapshots => workload::run_with_snapshots_through_gateways().await,
         (_, true) => workload::run_through_gateways().await,
         _ if arguments.stripes => Box::pin(workload::run_with_stripes()).await,
+        _ if arguments.events => workload::run_with_events().await,
         _ if arguments.keepers => workload::run_with_keepers().await,
         _ if arguments.levels => workload::run_through_the_levels().await,
         _ if arguments.trees => workload::run_with_trees().await,
@@ -160,6 +164,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --strained"
         } else if arguments.snapshots {
             " --snapshots"
+        } else if arguments.events {
+            " --events"
         } else if arguments.keepers {
             " --keepers"
         } else if arguments.stripes {

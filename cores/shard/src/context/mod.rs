@@ -4,6 +4,7 @@
 //! only way to change what the state says. The few things that may be dropped from the state without
 //! an edit are listed in [`unlogged`].
 
+mod clocks;
 mod freezes;
 mod hearing;
 mod stored;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Now, Op, Tick, Timestamp};
 
+use self::clocks::Clocks;
 use self::freezes::Freezes;
 pub use self::freezes::{Frozen, Watch};
 use self::hearing::Hearing;
@@ -61,6 +63,7 @@ pub struct Context {
     pub freezes: Freezes,
     /// This shard's share of the room by which removals may grow the metadata, in bytes.
     pub spare_room: u64,
+    clocks: Clocks,
     configured: Limits,
     store_is_full: bool,
     /// When the measurement of the room began, if a newer one is worth waiting for.
@@ -97,6 +100,7 @@ impl Context {
             quarantine: Quarantine::default(),
             hearing: Hearing::default(),
             freezes: Freezes::default(),
+            clocks: Clocks::default(),
             spare_room: u64::MAX,
             store_is_full: false,
             room_measured: None,

@@ -10,12 +10,13 @@ use std::time::Duration;
 use baton_protocol::codec::unseal;
 use baton_protocol::events::{Batch, Event, Expired, Packed, Position, SegmentId};
 use baton_protocol::store::Condition;
-use baton_protocol::{Error, Id, Tick, Timestamp};
+use baton_protocol::{Error, Id, ShardId, Tick, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::interface;
 use crate::io::{Answer, EventIo, Purpose};
+use crate::peer::Message;
 use crate::state::{Edit, EventEdit, Lsn, Stream};
 use crate::usage::Accounts;
 use crate::waiting::{Halt, Wait};
@@ -75,10 +76,12 @@ pub struct Archive {
     /// Each may be deleted once the store has that edit.
     spent: VecDeque<(Span, Lsn)>,
     deletions: usize,
+    /// When the other shards are next told the time.
+    tell_at: Tick,
 }
 
-fn age(cx: &Context, time: Timestamp) -> Duration {
-    Duration::from_nanos(cx.wall().0.saturating_sub(time.0).max(0) as u64)
+fn age(now: Timestamp, time: Timestamp) -> Duration {
+    Duration::from_nanos(now.0.saturating_sub(time.0).max(0) as u64)
 }
 
 impl Archive {
@@ -90,7 +93,7 @@ impl Archive {
     }
 
     /// Call it now and then while the shard serves, and whenever the store has answered.
-    pub fn poll(&mut self, cx: &mut Context, accounts: &Accounts) {
+    pub fn poll(&mut self, cx: &mut Context, accounts: &Accounts, peers: &[ShardId]) {
         if cx.state.own.events.recordings.is_empty()
             && self.streams.is_empty()
             && self.spent.is_empty()
@@ -98,6 +101,16 @@ impl Archive {
             return;
         }
         self.fetched.retain(|it| cx.now() - it.at < cx.timing().read_lease());
+        let others = Vec::from_iter(peers.iter().filter(|it| **it != cx.config.id));
+        let now = cx.time_for_expiry(others.is_empty());
+        if cx.now() >= self.tell_at
+            && cx.state.own.events.recordings.values().any(|it| it.keep.is_some())
+        {
+            self.tell_at = cx.now() + cx.timing().announcement();
+            let shown = cx.wall();
+            others.into_iter().for_each(|to| cx.io.tell(*to, Message::Clock(shown)));
+            cx.review_clocks();
+        }
         if cx.may_change().is_ok() {
             let volumes = cx.state.own.events.recordings.keys().copied();
             for volume in Vec::from_iter(volumes.filter(|it| accounts.has_removed(*it))) {
@@ -106,7 +119,7 @@ impl Archive {
             self.follow_streams(cx);
             for volume in Vec::from_iter(self.streams.keys().copied()) {
                 self.store_closed(cx, volume);
-                self.expire(cx, volume);
+                self.expire(cx, volume, now);
             }
         }
         self.delete_spent(cx);
@@ -150,7 +163,7 @@ impl Archive {
             cx.waiting.wake(Wait::Segment);
         }
         let longest = OPEN_MAX.min(keep(cx, volume) / 8);
-        if stream(cx, volume).open.first().is_some_and(|it| age(cx, it.time) >= longest) {
+        if stream(cx, volume).open.first().is_some_and(|it| age(cx.wall(), it.time) >= longest) {
             cx.log(Edit::Event(volume, EventEdit::Close));
         }
         let stream = stream(cx, volume);
@@ -176,10 +189,12 @@ impl Archive {
     }
 
     /// Events are kept a little longer than was asked, so that a reader who begins with the oldest can finish.
-    fn expire(&mut self, cx: &mut Context, volume: Id) {
+    fn expire(&mut self, cx: &mut Context, volume: Id, now: Option<Timestamp>) {
         let (progress, keep) =
             (self.streams.get_mut(&volume).expect("it is followed"), keep(cx, volume));
-        let is_due = |it: &mut Expired| age(cx, it.time) > keep.saturating_add(keep / 16);
+        let is_due = |it: &mut Expired| {
+            now.is_some_and(|now| age(now, it.time) > keep.saturating_add(keep / 16))
+        };
         if let Some(expired) = progress.next_to_expire.take_if(is_due) {
             cx.log(Edit::Event(volume, EventEdit::Expire(expired)));
             progress.oldest += 1;

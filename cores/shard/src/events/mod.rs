@@ -15,18 +15,13 @@ pub use self::archive::Segment;
 use crate::context::Context;
 use crate::state::{Edit, EventEdit, Step};
 
-/// A clock that is behind the last event by more than this has been put right, and is believed.
-const SKEW_NANOS_MAX: i64 = 60_000_000_000;
 /// A segment has an event for each so many bytes of a page, so that tests which shrink pages fill segments too.
 const PAGE_BYTES_PER_EVENT: usize = 32;
 
 /// Does nothing unless `id` is in a volume that is being recorded.
 pub fn add(cx: &mut Context, id: Id, actor: Actor, action: Action) {
-    let events = &cx.state.own.events;
-    let Some(volume) = events.recorded(id) else { return };
-    // So the events of a directory stay in order when it moves to a server whose clock is behind.
-    let is_near = events.latest.0.saturating_sub(cx.wall().0) <= SKEW_NANOS_MAX;
-    let time = if is_near { events.latest.raised_to(cx.wall()) } else { cx.wall() };
+    let Some(volume) = cx.state.own.events.recorded(id) else { return };
+    let time = cx.time_of_an_event();
     cx.log(Edit::Event(volume, EventEdit::Add(Box::new(Event { time, actor, action }))));
     let most = (cx.config.limits.page_bytes / PAGE_BYTES_PER_EVENT).min(SEGMENT_EVENTS_MAX);
     if cx.state.own.events.streams[&volume].open.len() >= most {

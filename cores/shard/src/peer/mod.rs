@@ -75,6 +75,8 @@ pub enum Message {
         dir: Id,
         sessions: Vec<SessionId>,
     },
+    /// The sender's time of day. It is sent only while a volume is recorded, and so from wire 20 on.
+    Clock(baton_protocol::Timestamp),
 }
 
 /// A committed move, as the exporter or its successor sends it until the importer has logged it.
@@ -126,6 +128,7 @@ impl PeerMessage {
             Message::Goodbye(_) => "goodbye",
             Message::Seekers { .. } => "seekers",
             Message::Tally(_) => "tally",
+            Message::Clock(_) => "clock",
             Message::Snapshot(_, message) => message.kind(),
         }
     }

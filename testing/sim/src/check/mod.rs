@@ -11,9 +11,11 @@
 //! | Exactly once and in order | [`names`], and [`contents`] for appends |
 //! | No inode number or id is used twice | `numbers` |
 //! | A striped directory's times show every change | `stripes` |
+//! | Each change has one event, and each event its change | [`events`] |
 
 pub mod attributes;
 pub mod contents;
+pub mod events;
 pub mod expiry;
 mod file;
 pub mod locks;

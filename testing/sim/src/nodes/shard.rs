@@ -84,6 +84,10 @@ impl Running {
         self.core.borrow_mut().set_contact(contact);
     }
 
+    pub fn set_request_limits(&self, rates: baton_protocol::Rates) {
+        self.core.borrow_mut().set_request_limits(rates);
+    }
+
     pub fn status(&self) -> Status {
         self.core.borrow().status(self.pid.now())
     }

@@ -2,6 +2,7 @@
 
 mod chase;
 pub mod damage;
+pub mod events;
 mod farm;
 mod gateways;
 mod keepers;
@@ -126,6 +127,20 @@ pub async fn run_with_snapshots_through_gateways() {
     run_with(world().seed % 4 >= 2, Mode::SnapshotsThroughGateways).await;
 }
 
+/// The farm works in a volume with events. Every other pair of seeds unpacks trees, and in one seed of four the
+/// clocks are wrong.
+pub async fn run_with_events() {
+    let seed = world().seed;
+    world().has_true_walls.set(seed / 4 % 4 > 0);
+    carry_out(Run {
+        unpacks: seed % 4 >= 2,
+        mode: Mode::Events,
+        keepers: some_keepers(),
+        is_abandoned: false,
+    })
+    .await;
+}
+
 /// Programs also copy and empty directories.
 pub async fn run_with_trees() {
     run_with(true, Mode::Trees).await;
@@ -145,6 +160,7 @@ enum Mode {
     Strained,
     Volumes,
     Snapshots,
+    Events,
     SnapshotsThroughGateways,
     Trees,
     Levels,
@@ -228,7 +244,10 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
         settings.limits = Limits { waiting_bytes: 32 << 10, records: 400, ..settings.limits };
     }
     settings.copies_trees = mode == Mode::Trees || mode == Mode::Snapshots && world.seed % 8 >= 6;
-    if matches!(mode, Mode::Volumes | Mode::Snapshots | Mode::SnapshotsThroughGateways) {
+    if matches!(
+        mode,
+        Mode::Volumes | Mode::Events | Mode::Snapshots | Mode::SnapshotsThroughGateways
+    ) {
         settings.upgraded_at = Duration::ZERO;
     } else if mode == Mode::Levels && !is_abandoned {
         settings.copies_trees = unpacks;
@@ -249,7 +268,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);
     let step = net.longest() + store.longest() + cluster.settings.busy;
     cluster.history.borrow_mut().prompt = (net.lossy == 0.0).then_some(ms(200) + 60 * step);
-    let mut album = None;
+    let (mut album, mut chronicle) = (None, None);
     let workload = async {
         if squashed {
             let root = cluster.client();
@@ -265,6 +284,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
                 album = Some(gateways::around(&cluster, snapshots::run(&cluster)).await)
             }
             (_, Mode::SlowStore) => slow_store::run(&cluster).await,
+            (_, Mode::Events) => chronicle = Some(events::run(&cluster).await),
             (_, Mode::Volumes) => volumes::run(&cluster).await,
             (_, Mode::Snapshots) => album = Some(snapshots::run(&cluster).await),
             _ => farm::run(&cluster).await,
@@ -283,6 +303,8 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
     audit::conclude(&cluster, dice.chance(0.5)).await;
     if let Some(album) = album {
         album.conclude().await;
+    } else if let Some(chronicle) = chronicle {
+        chronicle.conclude().await;
     } else if dice.chance(0.1) {
         audit::nothing_is_left_behind(&cluster).await;
     }

@@ -21,7 +21,7 @@ pub use dice::Dice;
 pub use executor::{Sleep, sleep, sleep_until, within};
 use futures::FutureExt;
 pub use net::{Inlet, Net, Weather};
-pub use process::{DRIFT_MAX, Machine, Pid, Task};
+pub use process::{DRIFT_MAX, Machine, Pid, Task, true_time};
 pub use rules::{Gate, Rule, Rules, Traffic, Verdict};
 pub use store::{Refusing, Room, Store, is_of_log};
 pub use trace::{Counts, Trace};
@@ -31,6 +31,8 @@ pub struct World {
     pub dice: Dice,
     /// A random run keeps its logs as objects, whatever its seed.
     pub shuns_keepers: Cell<bool>,
+    /// Every clock shows the true time of day, however its ticks drift.
+    pub has_true_walls: Cell<bool>,
     /// A third of the writes are copies of blocks, as by `copy_file_range`.
     pub copies_blocks: Cell<bool>,
     pub net: Net,
@@ -106,6 +108,7 @@ pub fn simulate<T: 'static>(
         seed,
         dice: Dice::new(seed),
         shuns_keepers: Cell::default(),
+        has_true_walls: Cell::default(),
         copies_blocks: Cell::default(),
         net: Net::default(),
         store: Store::default(),

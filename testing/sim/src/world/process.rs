@@ -64,6 +64,11 @@ pub(super) struct Process {
     wall_error: i64,
 }
 
+/// When a clock that is right showed this.
+pub fn true_time(wall: Timestamp) -> Duration {
+    Duration::from_nanos((wall.0 - WALL_AT_START) as u64)
+}
+
 impl Pid {
     pub const DIRECTOR: Pid = Pid(0);
 
@@ -111,9 +116,13 @@ impl Pid {
     pub fn now(self) -> Now {
         self.with(|process| {
             let elapsed = (now().as_nanos() * process.rate / MILLION) as u64;
+            let wall = match world().has_true_walls.get() {
+                true => now().as_nanos() as i64,
+                false => process.wall_error + elapsed as i64,
+            };
             Now {
                 tick: Tick(process.tick_at_start + elapsed),
-                wall: Timestamp(WALL_AT_START + process.wall_error + elapsed as i64),
+                wall: Timestamp(WALL_AT_START + wall),
             }
         })
     }
