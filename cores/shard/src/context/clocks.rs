@@ -19,6 +19,8 @@ const READINGS: u32 = 4;
 struct Reading {
     shown: Timestamp,
     heard: Tick,
+    /// What our own showed then.
+    own: Timestamp,
 }
 
 #[derive(Default)]
@@ -30,7 +32,12 @@ pub struct Clocks {
 }
 
 impl Reading {
-    /// The least that its clock shows by then.
+    /// What its clock shows when ours shows this, unless ours has been set.
+    fn by(self, own: Timestamp) -> Timestamp {
+        Timestamp(self.shown.0.saturating_add(own.0.saturating_sub(self.own.0)))
+    }
+
+    /// The same by our ticks.
     fn at(self, now: Tick) -> Timestamp {
         Timestamp(self.shown.0.saturating_add((now - self.heard).as_nanos() as i64))
     }
@@ -39,7 +46,7 @@ impl Reading {
 impl Context {
     pub fn hear_clock(&mut self, from: ShardId, shown: Timestamp) {
         let (now, memory) = (self.now(), READINGS * self.timing().announcement());
-        let new = Reading { shown, heard: now };
+        let new = Reading { shown, heard: now, own: self.wall() };
         let old = self.clocks.readings.entry(from).or_insert(new);
         if old.at(now) <= shown || now - old.heard >= memory {
             *old = new;
@@ -62,7 +69,8 @@ impl Context {
     /// It follows the last event, which may have come with a move.
     pub fn time_of_an_event(&self) -> Timestamp {
         let foremost = self.clocks.foremost.filter(|_| !is_off(Defence::ShardsShareClocks));
-        let time = foremost.map_or(self.wall(), |it| it.at(self.now()).max(self.wall()));
+        let time = foremost
+            .map_or(self.wall(), |it| it.at(self.now()).min(it.by(self.wall())).max(self.wall()));
         let latest = self.state.own.events.latest;
         if self.is_near(latest) { latest.raised_to(time) } else { time }
     }

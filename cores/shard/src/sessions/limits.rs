@@ -33,8 +33,12 @@ pub struct RequestLimits {
     buckets: BTreeMap<ClientId, Bucket>,
 }
 
-fn is_spared(op: &Op) -> bool {
-    op.is_urgent()
+fn is_spared(cx: &Context, admitted: &Admitted) -> bool {
+    let op = &admitted.request.op;
+    // A client has one change of a file in flight, so its next flush or unlock would wait too.
+    let hold = cx.state.own.holds.get(&(op.target(), admitted.session));
+    op.is_change() && hold.is_some_and(|it| it.grant.is_some() || !it.locks.is_empty())
+        || op.is_urgent()
         || matches!(op, Op::Acquire { write_to: None, .. } | Op::Sync { .. } | Op::SetLoss { .. })
         || matches!(op, Op::QueueForLock { .. } | Op::LeaveLockQueue { .. } | Op::Forgo { .. })
         || matches!(op, Op::CatchUp { .. } | Op::Warn { .. })
@@ -57,7 +61,7 @@ impl RequestLimits {
     ) -> Result<(), Wait> {
         let request = &admitted.request;
         if let Some(rate) = self.rates.of(client.name())
-            && !(admitted.is_let_in.get() || is_spared(&request.op) || request.is_withdrawn())
+            && !(admitted.is_let_in.get() || is_spared(cx, admitted) || request.is_withdrawn())
         {
             let bucket = self.buckets.entry(admitted.client).or_default();
             if cx.now() < bucket.paid_until && !bucket.is_open {

@@ -5,14 +5,13 @@ use std::time::Duration;
 use baton_client::events::{EventError, Verb};
 use baton_client::{Access, RenameMode};
 use baton_protocol::events::SegmentId;
-use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, ShardId};
 use baton_shard::Limits;
 use baton_sim::campaign::Campaign;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
 use baton_sim::workload::{self, events::Chronicle, events::Follower};
-use baton_sim::world::{Machine, Rule, Traffic, ms, secs, sleep, within, world};
+use baton_sim::world::{Rule, Traffic, ms, secs, sleep, within, world};
 
 use crate::stage::*;
 
@@ -239,14 +238,9 @@ fn a_cursor_does_not_span_a_time_without_events_and_a_lost_segment_is_an_error()
         make("h").await;
         assert_eq!(news(&mut follower).await, Err(EventError::OtherRecording));
         let key = segments().remove(0);
-        world().store.apply(Machine::Director, &StoreOp::Delete { key: key.clone() }).unwrap();
+        world().store.damage(&key);
         let lost = EventError::Lost(SegmentId::from_key(&key).unwrap());
         assert_eq!(news(&mut Follower::new(streams, Vec::new())).await, Err(lost));
-        stage
-            .cluster
-            .events
-            .borrow_mut()
-            .retain(|it| !matches!(it.2, baton_shard::Event::Damaged { .. }));
     });
 }
 

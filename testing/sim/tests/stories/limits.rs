@@ -7,7 +7,7 @@ use std::rc::Rc;
 use baton_protocol::message::ToShard;
 use baton_protocol::{Kind, Rates};
 use baton_sim::nodes::{Actor, name};
-use baton_sim::world::{Gate, Rule, ms, secs, sleep};
+use baton_sim::world::{Gate, Rule, ms, now, secs, sleep};
 
 use crate::stage::*;
 
@@ -42,7 +42,8 @@ fn a_flood_is_slowed_and_its_client_keeps_its_leases_and_holds_nobody_up() {
         file.write(0..2).await.unwrap();
         limit(&stage, &flooder, 50);
         let (answers, others) = (flood(&stage, &flooder, 400), flood(&stage, &other, 10));
-        for round in 0..6 {
+        let began = now();
+        for round in 0..3 {
             sleep(secs(5)).await;
             // Each needs a flush, or a revocation.
             assert!(timed(file.sync()).await < ms(200));
@@ -53,13 +54,15 @@ fn a_flood_is_slowed_and_its_client_keeps_its_leases_and_holds_nobody_up() {
                     < ms(200)
             );
         }
-        let seconds = (baton_sim::world::now().as_secs() - 5) as u32;
+        let seconds = 1 + (now() - began).as_secs() as u32;
         assert!(
-            (1400..=50 * seconds + 50).contains(&answers.get()),
+            (40 * seconds..=50 * seconds + 10).contains(&answers.get()),
             "{} answers in {seconds} s",
             answers.get()
         );
-        assert!(others.get() > 2500 && flooder.client.generation() == other.client.generation());
+        assert!(
+            others.get() > 80 * seconds && flooder.client.generation() == other.client.generation()
+        );
         limit(&stage, &flooder, 0);
         sleep(secs(2)).await;
         answers.set(0);
@@ -89,5 +92,23 @@ fn a_client_that_cannot_answer_a_revocation_while_its_calls_wait_has_them_let_in
         };
         let took = futures::future::join(calls, change).await.1;
         assert!(took < READ_LEASE / 8, "{took:?}");
+    });
+}
+
+#[test]
+fn no_flush_waits_behind_a_change_of_its_file_that_is_over_the_limit() {
+    tell(async |stage| {
+        let ((flooder, file), reader) = (stage.writer(), stage.cluster.client());
+        file.write(0..2).await.unwrap();
+        limit(&stage, &flooder, 1);
+        flood(&stage, &flooder, 50);
+        sleep(ms(100)).await;
+        let id = stage.file;
+        drop(flooder.spawn(async move |it| it.chgrp(id).await));
+        sleep(ms(100)).await;
+        let (_writer, other) = stage.writer();
+        assert!(timed(other.write(0..2)).await < READ_LEASE / 4);
+        assert!(timed(reader.stat(stage.file)).await < READ_LEASE / 4);
+        stage.cluster.kill_client(&flooder);
     });
 }
