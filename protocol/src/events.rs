@@ -161,6 +161,8 @@ pub struct Summary {
     pub generation: u64,
     /// How many shards it knows of. That includes any to which it has moved something.
     pub shards: u16,
+    /// From 18 on, every server can be asked about events.
+    pub level: crate::Level,
 }
 
 impl Summary {

@@ -58,7 +58,8 @@ impl AdminClient {
         }
     }
 
-    /// Follows redirects and takeovers until the target's owner has answered.
+    /// Follows redirects and takeovers until the target's owner has answered. A server that is too old for
+    /// a question about events counts as refusing it with `Invalid`.
     pub async fn ask(&mut self, op: Op) -> Result<(Outcome, Vec<Fact>), AdminError> {
         let request = self.request(op);
         let reply = timeout(PATIENCE, self.pursue(request)).await.map_err(Error::from)??;
@@ -149,13 +150,14 @@ impl AdminClient {
         }
     }
 
-    /// What one shard has of a volume's events, as far as the store has it too. It takes wire 20.
+    /// What one shard has of a volume's events.
     pub async fn event_summary(
         &mut self,
         shard: ShardId,
         volume: Id,
+        question: Question,
     ) -> Result<Summary, AdminError> {
-        match self.ask(Op::Events { shard, volume, question: Question::StoredSummary }).await?.0 {
+        match self.ask(Op::Events { shard, volume, question }).await?.0 {
             Outcome::EventSummary(summary) => Ok(*summary),
             _ => Err(Error::Junk.into()),
         }
@@ -222,7 +224,7 @@ impl AdminClient {
         Err(baton_protocol::Error::NameTooLong.into())
     }
 
-    async fn pursue(&mut self, request: Request) -> Result<Reply, Error> {
+    async fn pursue(&mut self, request: Request) -> Result<Reply, AdminError> {
         let (target, shard, mut redirects) = (request.op.target(), request.op.shard(), 0);
         let message = ToShard::Request(request);
         loop {
@@ -239,6 +241,9 @@ impl AdminClient {
                 self.links.insert(owner, (sender, inbox));
             }
             let (sender, inbox) = self.links.get_mut(&owner).expect("just linked");
+            if shard.is_some() && sender.wire() < 20 {
+                return Err(baton_protocol::Error::Invalid.into());
+            }
             sender.send(&message);
             loop {
                 match timeout(RESEND, inbox.recv()).await {

@@ -126,7 +126,8 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
     if let Verb::Create { setting: Setting { events: Some(_), .. }, .. }
     | Verb::Set(Setting { events: Some(_), .. }) = verb
     {
-        events::check_level(&dialer).await?;
+        // Any volume will do for an admin, even one that does not exist.
+        events::check_level(&dialer, Id::of_volume(1)).await?;
     }
     let outcome = match &verb {
         Verb::Create { setting, ownership } => {
@@ -238,7 +239,10 @@ async fn show(dialer: &Dialer, client: &Client, id: Id, output: &Output) -> Resu
     futures::future::join_all(volumes.iter_mut().map(ask)).await;
     is_exact &= volumes.iter().all(|it| it.snapshots.is_some());
     let (mut listed, mut text) = (json!(volumes), describe(&volumes));
-    if events::check_level(dialer).await.is_ok() {
+    if let Some(first) = volumes.first()
+        && let Ok(Ok(true)) =
+            tokio::time::timeout(OWNER_PATIENCE, events::has_level(dialer, first.id)).await
+    {
         let ask =
             async |it: &VolumeReport| client.events(it.id, Some(OWNER_PATIENCE)).recording().await;
         let recordings = futures::future::join_all(volumes.iter().map(ask)).await;

@@ -131,6 +131,7 @@ impl Handler<'_> {
             now: self.cx.wall(),
             generation: self.cx.config.generation,
             shards: last.0 + 1,
+            level: self.cx.io.level(),
         }))
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use baton_net::{AdminClient, AdminError};
 use baton_protocol::codec::Damaged;
-use baton_protocol::events::SegmentId;
+use baton_protocol::events::{Question, SegmentId};
 use baton_protocol::{BlockId, Error, Id, Op, Outcome};
 use baton_shard::{Leftovers, Suspects};
 use baton_store::{Store, StoreOp, StoreReply};
@@ -85,7 +85,7 @@ pub async fn sweep_events(
     segments: &[SegmentId],
 ) -> anyhow::Result<u64> {
     let SegmentId { shard, volume, .. } = segments[0];
-    let summary = admin_client.event_summary(shard, volume).await;
+    let summary = admin_client.event_summary(shard, volume, Question::StoredSummary).await;
     let summary = summary.with_context(|| format!("cannot ask shard {shard} about its events"))?;
     let mut deleted = 0;
     for segment in segments.iter().filter(|it| it.is_spent(&summary)) {

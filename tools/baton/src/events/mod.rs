@@ -10,9 +10,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use baton_client::events::{EventError, Reader, Report, Start, Verb};
-use baton_net::{AdminClient, Dialer, clock};
-use baton_protocol::events::Cursor;
-use baton_protocol::{Level, Name, Timestamp};
+use baton_net::{AdminClient, AdminError, Dialer, clock};
+use baton_protocol::events::{Cursor, Question};
+use baton_protocol::{Error, Id, Level, Name, Timestamp};
+use futures::future::select_ok;
 
 use self::cursor_file::CursorFile;
 use self::printer::{Printer, Style};
@@ -106,13 +107,21 @@ fn cursor(text: &str) -> Result<Cursor> {
     text.trim().parse().ok().context("it is no cursor of `baton events`, or is cut short")
 }
 
-pub async fn check_level(dialer: &Dialer) -> Result<()> {
-    let status = dialer.status().await?;
-    ensure!(status.servers.iter().any(|it| it.up), "no server answers; see `baton status`");
-    ensure!(
-        status.level >= Level::L18 && status.level.has_keepers(),
-        "events need level 18; run `baton upgrade` first"
-    );
+/// Whether the cluster can have events, by the first shard that answers. The credential need only open the volume.
+pub async fn has_level(dialer: &Dialer, volume: Id) -> Result<bool> {
+    let ask = async |shard| match AdminClient::new(dialer)
+        .event_summary(shard, volume, Question::Summary)
+        .await
+    {
+        Err(AdminError::Refused(Error::Invalid)) => Ok(false),
+        summary => summary.map(|it| it.level >= Level::L18 && it.level.has_keepers()),
+    };
+    let answers = Vec::from_iter(dialer.cluster().shards().map(|shard| Box::pin(ask(shard))));
+    Ok(select_ok(answers).await.context("no shard answers; see `baton status`")?.0)
+}
+
+pub async fn check_level(dialer: &Dialer, volume: Id) -> Result<()> {
+    ensure!(has_level(dialer, volume).await?, "events need level 18; run `baton upgrade` first");
     Ok(())
 }
 
@@ -142,9 +151,9 @@ pub async fn run(mut args: Args) -> Result<()> {
         )
     };
     let (name, path) = names.split_first().with_context(no_volume)?;
-    let volume = AdminClient::new(&dialer).lookup(baton_protocol::Id::ROOT, name.clone()).await?;
+    let volume = AdminClient::new(&dialer).lookup(Id::ROOT, name.clone()).await?;
     let volume = volume.map(|it| it.id).filter(|it| it.is_volume()).with_context(no_volume)?;
-    check_level(&dialer).await?;
+    check_level(&dialer, volume).await?;
 
     let since = args.since.map(|since| match since {
         Moment::Ago(time) => Timestamp(clock::wall().0.saturating_sub(nanos(time))),

@@ -3,18 +3,17 @@
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::events::{Position, Question, SegmentId};
-use baton_protocol::{Error, Id, Level, Op, Outcome, ShardId};
+use baton_protocol::{Error, Id, Op, Outcome, ShardId};
 use futures::future::try_join_all;
 
 use super::problem::{Fault, Problem};
 
 pub async fn check(dialer: &Dialer) -> Result<Vec<Problem>> {
-    let level = dialer.status().await?.level;
-    if level < Level::L18 || !level.has_keepers() {
-        return Ok(Vec::new());
-    }
     let volumes =
         Vec::from_iter(AdminClient::new(dialer).volumes().await?.0.iter().map(|it| it.id));
+    if volumes.is_empty() || !crate::events::has_level(dialer, volumes[0]).await? {
+        return Ok(Vec::new());
+    }
     let cluster = dialer.cluster();
     let shards = cluster.shards().map(|shard| check_shard(dialer, shard, &volumes));
     Ok(try_join_all(shards).await?.concat())
@@ -23,7 +22,7 @@ pub async fn check(dialer: &Dialer) -> Result<Vec<Problem>> {
 async fn check_shard(dialer: &Dialer, shard: ShardId, volumes: &[Id]) -> Result<Vec<Problem>> {
     let (mut client, mut problems) = (AdminClient::new(dialer), Vec::new());
     for &volume in volumes {
-        let summary = client.event_summary(shard, volume).await?;
+        let summary = client.event_summary(shard, volume, Question::Summary).await?;
         let Some(began) = summary.recording.map(|it| it.began) else { continue };
         for number in summary.first_segment()..summary.stored {
             let question = Question::Read { began, from: Position::start_of(number) };
