@@ -178,6 +178,9 @@ impl Draft<'_> {
     }
 
     pub fn step(&mut self, id: Id, step: &Step) -> Result<(), Halt> {
+        if let Step::Event(..) = step {
+            return Ok(());
+        }
         let is_wanted = matches!(step, Step::Name { .. } | Step::Relink { by: 1, .. });
         let gone = if is_wanted { Error::NotFound } else { Error::Raced };
         let mut inode = match self.inode(id) {

@@ -23,7 +23,7 @@ pub enum Start {
     After(Cursor),
 }
 
-/// It must be dropped after an error, or with a future of its own.
+/// After an error, or once one of its futures has been dropped, it must [start again](Reader::start_again).
 pub struct Reader {
     streams: Streams,
     /// From the top of the volume.
@@ -127,6 +127,12 @@ impl Reader {
         let positions = (0..).map(ShardId).zip(round.merge.positions());
         let positions = positions.filter(|(_, it)| *it != Position::default()).collect();
         Cursor { positions, ..self.cursor }
+    }
+
+    /// Forgets all but its cursor.
+    pub fn start_again(&mut self) {
+        self.cursor = self.cursor();
+        (self.dirs, self.surveyed, self.files, self.round) = Default::default();
     }
 
     /// `None` once it has reported every change that had returned when it was first called, or last returned `None`.

@@ -131,7 +131,7 @@ pub async fn run_with_snapshots_through_gateways() {
 /// clocks are wrong.
 pub async fn run_with_events() {
     let seed = world().seed;
-    world().has_true_walls.set(seed / 4 % 4 > 0);
+    world().has_true_walls.set(!(seed / 4).is_multiple_of(4));
     carry_out(Run {
         unpacks: seed % 4 >= 2,
         mode: Mode::Events,

@@ -285,6 +285,19 @@ fn an_old_file_is_found_wherever_it_was_named_when_it_was_written() {
 }
 
 #[test]
+fn a_link_between_shards_into_a_removed_directory_fails_as_it_does_without_events() {
+    told(async |stage| {
+        let (volume, operator) = (Chronicle::found(&stage.cluster).await.volume, &stage.operator);
+        let (a, b) =
+            (mkdir_on(&stage, volume, "a", A).await, mkdir_on(&stage, volume, "b", B).await);
+        let file = operator.create(a, &name("f"), Kind::File).await.unwrap();
+        operator.rmdir(volume, &name("b")).await.unwrap();
+        let linked = within(secs(5), operator.link(b, &name("f"), file)).await;
+        assert_eq!(linked, Some(Err(baton_protocol::Error::NotFound.into())));
+    });
+}
+
+#[test]
 fn a_frame_whose_writer_is_evicted_killed_or_unmounted_is_not_called_finished() {
     told(async |stage| {
         let chronicle = Chronicle::found(&stage.cluster).await;

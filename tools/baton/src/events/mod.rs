@@ -6,7 +6,7 @@ mod printer;
 use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use baton_client::events::{EventError, Reader, Report, Start, Verb};
@@ -26,6 +26,8 @@ use crate::volume::client_of;
 /// Long enough for a takeover or two.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
+/// A cursor that has only passed other events is saved so often, which keeps it from expiring.
+const QUIET_SAVES: Duration = Duration::from_secs(5);
 
 /// Show who has made, renamed, removed or finished files, or follow that as it happens
 ///
@@ -214,15 +216,32 @@ async fn show(
     {
         file.save(reader.cursor())?;
     }
+    let mut saved = Instant::now();
     loop {
-        while let Some(report) = reader.next().await.map_err(|it| explain(it, volume))? {
-            if args.only.iter().any(|it| it.admits(&report, path)) {
-                printer.print(&report, reader).context("cannot write the events")?;
+        let mut has_news = false;
+        loop {
+            match reader.next().await {
+                Ok(None) => break,
+                Ok(Some(report)) if args.only.iter().any(|it| it.admits(&report, path)) => {
+                    printer.print(&report, reader).context("cannot write the events")?;
+                    has_news = true;
+                }
+                Ok(Some(_)) => {}
+                Err(EventError::Client(error))
+                    if args.follow && error.is_refusal_by_the_store() =>
+                {
+                    reader.start_again();
+                    break;
+                }
+                Err(error) => return Err(explain(error, volume)),
             }
         }
         printer.flush(reader).context("cannot write the events")?;
-        if let Some(file) = &mut file {
+        if let Some(file) = &mut file
+            && (has_news || !args.follow || saved.elapsed() >= QUIET_SAVES)
+        {
             file.save(reader.cursor())?;
+            saved = Instant::now();
         }
         if !args.follow {
             return Ok(());
