@@ -3,7 +3,8 @@ import glob, json, os, shutil, signal, subprocess, time
 from harness import BATON, background, case, get, put
 from helpers.commands import beside, command, must
 from helpers.processes import wait_until
-from helpers.users import ARTIST, as_user, shared_folder
+from helpers.users import ARTIST, Turns, as_user, shared_folder
+from mounts.replacements import replace
 
 ONE = ("--servers", "1", "--mounts", "1")
 
@@ -83,6 +84,25 @@ def follow_through_faults(c):
 @case(bug="R1940")
 def pipeline_misses_no_frame_across_a_move_a_takeover_and_its_own_death(c):
     return follow_through_faults(c)
+
+
+@case(*ONE, bug="R1940")
+def frame_is_not_finished_by_a_replacement_of_its_mount(c):
+    must(c, "volume", "create", "/v", "--events", "1d"), shared_folder(c.a + "/v/d", 0o777)
+    turns = Turns()
+
+    def render():
+        fd = os.open("frame", os.O_WRONLY | os.O_CREAT)
+        os.write(fd, b"half"), os.fsync(fd), turns.let_root_act(), os.close(fd)
+
+    def replace_the_mount():
+        replace(c)
+        assert [it[0] for it in events(c, "/v/d/frame")] == ["create"]
+
+    rendering = as_user(ARTIST, c.a + "/v/d", render)
+    turns.meanwhile(replace_the_mount), rendering()
+    assert wait_until(lambda: len(events(c, "/v/d/frame")) > 1)
+    assert [it[::2] for it in events(c, "/v/d/frame")] == [("create", ARTIST), ("write", ARTIST)]
 
 
 @case(*ONE, bug="R1940")

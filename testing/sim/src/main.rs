@@ -82,7 +82,7 @@ async fn workload(arguments: Arguments) {
         (_, true) if arguments.snapshots => workload::run_with_snapshots_through_gateways().await,
         (_, true) => workload::run_through_gateways().await,
         _ if arguments.stripes => Box::pin(workload::run_with_stripes()).await,
-        _ if arguments.events => workload::run_with_events().await,
+        _ if arguments.events => Box::pin(workload::run_with_events()).await,
         _ if arguments.keepers => workload::run_with_keepers().await,
         _ if arguments.levels => workload::run_through_the_levels().await,
         _ if arguments.trees => workload::run_with_trees().await,

@@ -157,7 +157,7 @@ impl Survey {
         if !at_home.is_empty() {
             let has_files = at_home.iter().any(|it| !it.is_directory());
             // Most directories are still where they were born, so their ancestors come with the same search.
-            let ancestors = at_home.iter().flat_map(|it| it.lineage().skip(1));
+            let ancestors = at_home.iter().flat_map(|it| it.lineage().skip(1)).map(Id::unstriped);
             let mut homes = BTreeSet::from_iter(at_home.iter().filter_map(|it| it.birthplace()));
             homes.extend(
                 ancestors.filter(|it| dirs.parent(*it).is_none()).filter_map(|it| it.birthplace()),

@@ -127,18 +127,13 @@ pub async fn run_with_snapshots_through_gateways() {
     run_with(world().seed % 4 >= 2, Mode::SnapshotsThroughGateways).await;
 }
 
-/// The farm works in a volume with events. Every other pair of seeds unpacks trees, and in one seed of four the
-/// clocks are wrong.
+/// The farm works in a volume with events. Every other pair of seeds unpacks trees, a third have stripes, and in a
+/// quarter the clocks are wrong.
 pub async fn run_with_events() {
     let seed = world().seed;
     world().has_true_walls.set(!(seed / 4).is_multiple_of(4));
-    carry_out(Run {
-        unpacks: seed % 4 >= 2,
-        mode: Mode::Events,
-        keepers: some_keepers(),
-        is_abandoned: false,
-    })
-    .await;
+    let (unpacks, keepers, has_stripes) = (seed % 4 >= 2, some_keepers(), seed.is_multiple_of(3));
+    carry_out(Run { unpacks, mode: Mode::Events, keepers, is_abandoned: false, has_stripes }).await;
 }
 
 /// Programs also copy and empty directories.
@@ -284,7 +279,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
                 album = Some(gateways::around(&cluster, snapshots::run(&cluster)).await)
             }
             (_, Mode::SlowStore) => slow_store::run(&cluster).await,
-            (_, Mode::Events) => chronicle = Some(events::run(&cluster).await),
+            (_, Mode::Events) => chronicle = Some(Box::pin(events::run(&cluster)).await),
             (_, Mode::Volumes) => volumes::run(&cluster).await,
             (_, Mode::Snapshots) => album = Some(snapshots::run(&cluster).await),
             _ => farm::run(&cluster).await,
@@ -304,7 +299,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
     if let Some(album) = album {
         album.conclude().await;
     } else if let Some(chronicle) = chronicle {
-        chronicle.conclude().await;
+        Box::pin(chronicle.conclude()).await;
     } else if dice.chance(0.1) {
         audit::nothing_is_left_behind(&cluster).await;
     }
