@@ -23,7 +23,19 @@ use crate::kernel::{REQUESTS, SWEEP_EVERY};
 /// The deputy gets this part of a read lease for its work, and its plans are renewed as often.
 const LEADS_PER_LEASE: u32 = 8;
 
-type Posts = FxHashMap<NodeId, (Id, Option<Post>)>;
+/// With more open files than this, one without pages is planned only when its trust is about to end.
+const FILES_FEW: usize = 1024;
+/// The other files wait for the next round, or for the client's own catch-up.
+const CATCH_UPS_PER_ROUND: usize = 256;
+
+struct Plan {
+    id: Id,
+    post: Option<Post>,
+    /// Until then it need not be renewed.
+    lasts_until: Tick,
+}
+
+type Posts = FxHashMap<NodeId, Plan>;
 
 pub struct Deadlines {
     lead: Duration,
@@ -73,8 +85,8 @@ impl Files {
     pub fn plan(&self, node: NodeId, id: Option<Id>) -> Option<Id> {
         let Deadlines { lead, posts, gate, rule } = &self.deadlines;
         let (deputy, posts) = &mut *posts.lock();
-        let id = id.or(posts.get(&node).map(|(id, _)| *id))?;
-        let post = posts.remove(&node).and_then(|(_, post)| post);
+        let id = id.or(posts.get(&node).map(|it| it.id))?;
+        let post = posts.remove(&node).and_then(|it| it.post);
         let (size, is_read) = self.caches.pages(node, |pages| {
             let has_pages = !pages.is_empty() || pages.has_transfers();
             (has_pages.then(|| pages.size().newest()), pages.is_open())
@@ -86,6 +98,9 @@ impl Files {
             })
         });
         let needs_catch_up = matches!(trust, Some((_, true)));
+        let may_rest = size.is_none() && posts.len() > FILES_FEW;
+        let lasts_until = trust.as_ref().filter(|_| may_rest);
+        let lasts_until = lasts_until.map_or(Tick(0), |(it, _)| it.until.earlier_by(*lead * 4));
         let mut rule = rule.lock();
         if let Some((mut standing, _)) = trust {
             standing.until = standing.until.earlier_by(*lead);
@@ -109,7 +124,7 @@ impl Files {
             let due = cover.end.max(lent_until.unwrap_or(Tick(0))).earlier_by(*lead);
             deputy.plan(post, size.map(|size| (due.0, size)));
         }
-        posts.insert(node, (id, post));
+        posts.insert(node, Plan { id, post, lasts_until });
         needs_catch_up.then_some(id)
     }
 
@@ -122,9 +137,12 @@ impl Files {
             if planned_at + *lead <= now() {
                 planned_at = now();
                 self.note_all_that_are_saved();
-                let nodes = Vec::from_iter(posts.lock().1.keys().copied());
+                let if_due =
+                    |(node, it): (&NodeId, &Plan)| (it.lasts_until <= planned_at).then_some(*node);
+                let nodes = Vec::from_iter(posts.lock().1.iter().filter_map(if_due));
+                let mut catch_ups = 0..CATCH_UPS_PER_ROUND;
                 for node in nodes {
-                    if let Some(id) = self.plan(node, None) {
+                    if let Some(id) = self.plan(node, None).filter(|_| catch_ups.next().is_some()) {
                         tokio::spawn(self.catch_up_all_nodes(id));
                     }
                     posts.lock().0.give_sign_of_life();

@@ -1,8 +1,10 @@
 //! A client with so many holds that it renews them in batches.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client::Access;
+use baton_client::{Access, Stale, UpperCache};
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, ShardId, Timestamp};
 use baton_shard::Limits;
@@ -10,7 +12,7 @@ use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, Settings, name};
 use baton_sim::world::{Gate, Refusing, Rule, Traffic, Verdict, ms, now, sleep, within, world};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 
 use crate::hostile::{EVICTED, expect_errors};
 use crate::stage::*;
@@ -226,5 +228,48 @@ fn a_file_that_is_opened_when_no_holds_are_left_outlives_its_name() {
         for file in &files {
             drop(file.read(0..1).await);
         }
+    });
+}
+
+/// Its catch-ups never end, once it is stuck.
+#[derive(Default)]
+struct SlowCache {
+    begun: AtomicUsize,
+    is_stuck: AtomicBool,
+}
+
+impl UpperCache for SlowCache {
+    fn forget(&self, _: Vec<Stale>) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn catch_up(&self, _: Id) -> BoxFuture<'static, ()> {
+        if !self.is_stuck.load(Relaxed) {
+            return Box::pin(async {});
+        }
+        self.begun.fetch_add(1, Relaxed);
+        Box::pin(std::future::pending())
+    }
+}
+
+#[test]
+fn after_a_lapse_very_many_files_catch_up_in_turn_and_none_waits_for_one_that_is_stuck() {
+    const FILES: usize = 600;
+    tell_once(0, Settings::default(), async |stage| {
+        let (cache, mut files) = (Arc::<SlowCache>::default(), Vec::new());
+        let mount = stage.cluster.client_with(0, |it| it.upper_cache = Some(cache.clone() as _));
+        for number in 0..FILES {
+            files.push(mount.create_open(stage.shot, &name(&format!("f{number}"))).await.unwrap());
+        }
+        sleep(4 * READ_LEASE).await;
+        let paused = stage.cluster.pause_client(&mount);
+        sleep(2 * READ_LEASE).await;
+        cache.is_stuck.store(true, Relaxed);
+        let begun = || cache.begun.load(Relaxed);
+        paused.heal();
+        sleep(READ_LEASE / 2).await;
+        assert!((1..FILES * 3 / 4).contains(&begun()), "{} catch-ups have begun", begun());
+        sleep(2 * READ_LEASE).await;
+        assert!(begun() >= FILES, "only {} catch-ups have begun", begun());
     });
 }
