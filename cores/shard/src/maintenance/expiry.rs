@@ -56,9 +56,8 @@ pub fn expire_hold(
             draft.change.edits.push(Edit::Orphan { id, is_orphan: true });
         }
         clients.commit(cx, draft.seal(cx)?, session, |_| None)?;
-        if may_have_written && !id.is_directory() && !cx.state.own.orphans.contains_key(&id) {
-            let actor = clients.sessions.actor(cx, (credential, session), None);
-            events::add(cx, id, actor, Action::Abandon { file: id });
+        if may_have_written {
+            report_abandoned(cx, clients, id, (credential, session));
         }
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, session), |rest| rest.heard = heard);
@@ -81,6 +80,14 @@ pub fn expire_hold(
     Ok(())
 }
 
+/// The writer's grant has just been ended without its asking.
+fn report_abandoned(cx: &mut Context, clients: &Clients, id: Id, writer: (u64, SessionId)) {
+    if !id.is_directory() && !cx.state.own.orphans.contains_key(&id) {
+        let actor = clients.sessions.actor(cx, writer, None);
+        events::add(cx, id, actor, Action::Abandon { file: id });
+    }
+}
+
 /// Takes the grant from a silent writer of `id` that has marked nothing, so that the `asker` can have pages as soon as
 /// it could read. The hold and its locks stay, and the writer has not expired. It can buffer nothing before it has
 /// sent a mark, and the answer to that, or to a flush, tells it.
@@ -96,10 +103,11 @@ pub fn end_idle_grant(
         && hold.is_idle()
         && clients.liveness.is_silent(cx, &clients.sessions, id, writer)
     {
-        let (mut draft, heard) = (Draft::of(cx, cache), hold.heard);
+        let (mut draft, heard, credential) = (Draft::of(cx, cache), hold.heard, hold.credential);
         draft.end(Cap::Inode(id));
         draft.set_hold(id, writer, hold.clone().released(Release::Write));
         clients.commit(cx, draft.seal(cx)?, writer, |_| None)?;
+        report_abandoned(cx, clients, id, (credential, writer));
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, writer), |rest| rest.heard = heard);
     }
