@@ -1,6 +1,6 @@
 # H92: truncates beside `sendfile` on several mounts stand still
 
-This is [mended in part](#two-changes-that-were-kept), and its reads are [made again](../page-retries.md) where they failed.
+This is [mended](#a-fetch-that-waits-for-the-right-gives-its-page-up), and its reads are [made again](../page-retries.md) where they failed.
 
 ## How it showed
 We found it while we tried to repeat a wait of two seconds that the check under faults had seen on one file. Three mounts had a file open for reading and writing, and each kept truncating it and reading it with `sendfile`.
@@ -33,7 +33,7 @@ It also changes what keeps zeros from readers, and we have not tested that. So n
 Left to try for the second cycle: a punch could let others' fetches in before it waits for their mounts, if no write can come in with them. That takes a right which the protocol does not have.
 
 ## Tests
-The cases `truncates_beside_sendfile_on_three_mounts` and `punches_and_truncates_beside_sendfile_on_three_mounts` are expected to fail sometimes.
+The cases `truncates_beside_sendfile_on_three_mounts` and `punches_and_truncates_beside_sendfile_on_three_mounts` were expected to fail sometimes.
 
 ## Two changes that were kept
 Kernel stacks confirmed the second cycle. The other mount's own `statx` had lowered the size, and waited to cut a page whose fetch the punch kept out. Until then that mount could not raise the size, and so not catch up.
@@ -54,3 +54,17 @@ Four clusters shared four cores for 20 s, at a load of about 150. Each figure is
 A truncate by path takes no right, nor does one whose fetch arrives just after its answer.
 
 The punch at first gave way after 50 ms, doubled each time. On a slow machine that cost it four tries and 2 s, so its patience now follows from how long the right took.
+
+## A fetch that waits for the right gives its page up
+Every circle that was left had the same link. A fetch waited for another mount's right to buffer with its page locked. On its own mount a write, a truncate or a cut waited for that page, and so the mount could not catch up. The other mount kept the right until it had.
+The rule is that **a fetch keeps no page from its own mount while it waits for another.** After 50 ms, if a cut or the holder of the file's lock may need the page, it fails and [its thread asks again](../page-retries.md).
+That is done only for a readahead, and for `sendfile` and its like. A `read` that is made again can come short if threads share its offset, and a fault would be traced far more often than now.
+
+What showed the circles was a long read lease. The timers that end them follow from it, and mere queueing does not.
+
+| The longest call, with punches and writes | Before | After |
+|---|---|---|
+| Default leases, three runs of each side by side | 2.47, 0.91 and 0.85 s | 0.75, 0.66 and 0.81 s |
+| A read lease of 60 s, under which a loan lasts half a second | 16.8 s | 2.15 and 2.22 s |
+
+The two cases used to fail at a wait of 2 s, which a busy machine also causes. They now have a read lease of 120 s, and fail at a wait of 28 s, which is just short of the shortest such timer. The one with punches failed in two runs of four before, and both passed in all of thirty after.

@@ -3,7 +3,6 @@ import ctypes, mmap, os, random, select, signal, time
 from harness import background, busy_core, case, child, demote, error_of, get, libc, put, timed
 from helpers.constants import PAGE
 from helpers.files import mapped, send
-from helpers.lab import wait_for
 from helpers.stores import commits, within
 
 
@@ -51,27 +50,33 @@ def write_beside_a_truncate_that_gets_no_processor(c):
         time.sleep(0.1)
 
 
-@case("--mounts", "3", bug="H92", fails="sometimes")
+# A circle of waits ends after a quarter of a read lease at the soonest, which no busy machine can be taken for.
+THREE_PATIENT_MOUNTS = ("--mounts", "3", "--read-lease", "120s", "--write-lease", "1200s")
+
+
+@case(*THREE_PATIENT_MOUNTS, bug="H92")
 def truncates_beside_sendfile_on_three_mounts(c, *other_calls):
     def repeat(mount, call):
         fd, null = os.open(f"{c.dir}/mnt/{mount}/f", os.O_RDWR), os.open("/dev/null", os.O_WRONLY)
-        while True:
-            began, error = time.time(), error_of(call, fd, null, random.randrange(150) * 512)
-            if error or time.time() - began >= 2:
-                os.mkdir(c.dir + ("/failed" if error else "/late"))
+        while time.time() < end:
+            began = time.time()
+            if error := error_of(call, fd, null, random.randrange(150) * 512):
+                os.write(tell, f"failed with {error}\n".encode())
+            elif time.time() - began >= 28:
+                os.write(tell, b"waited for a timer to end a circle of waits\n")
             time.sleep(random.random() * 0.03)
 
     put(c.a + "/f", b"x" * 80_000)
-    for mount in range(3):
-        child(repeat, mount, lambda fd, null, at: os.ftruncate(fd, at))
-        child(repeat, mount, lambda fd, null, at: os.sendfile(null, fd, at, 512))
-        for call in other_calls:
-            child(repeat, mount, call)
-    if seen := wait_for(lambda: {"failed", "late"} & set(os.listdir(c.dir)), 12):
-        return "with no fault, a call " + ("failed" if "failed" in seen else "waited for two seconds")
+    calls = [lambda fd, null, at: os.ftruncate(fd, at), lambda fd, null, at: os.sendfile(null, fd, at, 512), *other_calls]
+    (heard, tell), end = os.pipe(), time.time() + 9
+    workers = [child(repeat, mount, call) for mount in range(3) for call in calls]
+    os.close(tell)
+    if symptom := open(heard).readline():
+        return f"with no fault, a call {symptom.strip()}"
+    assert not any(os.waitpid(pid, 0)[1] for pid in workers)
 
 
-@case("--mounts", "3", bug="H92", fails="sometimes")
+@case(*THREE_PATIENT_MOUNTS, bug="H92")
 def punches_and_truncates_beside_sendfile_on_three_mounts(c):
     punch = lambda fd, null, at: libc.fallocate(fd, 3, ctypes.c_long(at), ctypes.c_long(512))
     return truncates_beside_sendfile_on_three_mounts(c, punch, lambda fd, null, at: os.pwrite(fd, b"y" * 512, at))

@@ -83,6 +83,7 @@ impl Files {
                     () = self.revocations.until_paused(node) => {
                         self.client.prepare_to_map_beside_a_write(open.file.id()).await?;
                     }
+                    () = fetching.until_in_the_way() => return Err(Errno::IO.into()),
                 }
                 open.file.check_room_for_stores()?;
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{ALL_PAGES, Errno, NodeId, page_size};
-use baton_kernel_cache::{Busy, Pages, Turn};
+use baton_kernel_cache::{Busy, Pages, Size, Turn};
 use baton_protocol::Inode;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -74,6 +74,30 @@ impl<'a> Fetching<'a> {
             Err(Errno::IO.into())
         } else {
             Ok(())
+        }
+    }
+
+    /// For a fetch that waits for another mount's right to buffer. That mount may be waiting for ours to catch up, and
+    /// that for a call here which needs these pages. Returns once the fetch should fail, and so let them go.
+    /// Only a readahead or a transfer is made to ask again, since the short count that it may return is no end.
+    pub async fn until_in_the_way(&self) {
+        let is_readahead = self.bytes.end - self.bytes.start > page_size() as u64;
+        let is_needed = |it: &mut Size| {
+            it.cut_below(u64::MAX).is_some() || it.is_passing() && !it.is_locked_for_us()
+        };
+        let transfers = async || {
+            caller::system_call(self.thread)
+                .await
+                .is_some_and(|it| caller::TRANSFERS.contains(&it.number))
+                && caller::will_ask_again(self.thread, &self.caches.inode_probe, self.node).await
+        };
+        let mut pause = LOCK_PATIENCE;
+        loop {
+            sleep(pause).await;
+            if self.caches.size(self.node, is_needed) && (is_readahead || transfers().await) {
+                return;
+            }
+            pause = (pause + pause / 4).min(MARK_PATIENCE);
         }
     }
 
