@@ -21,9 +21,7 @@ const WINDOWS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Haste {
-    /// It matters only once its client has a lease again, so it is never worth a packet.
-    Never,
-    /// Nobody waits for it, so it can wait for company.
+    /// It matters only once its client has another lease from this shard, so it is never worth a packet.
     None,
     InTurn,
     AtOnce,
@@ -41,7 +39,6 @@ pub struct Notices {
     held: FxHashMap<LinkId, (Haste, Vec<ToClient>)>,
     /// Since when each link has waited. Its notices may have left meanwhile.
     in_turn: VecDeque<(Tick, LinkId)>,
-    unhurried: VecDeque<(Tick, LinkId)>,
     /// The links that have lately had their turn, and those among them that have said nothing since.
     told: VecDeque<(Tick, LinkId)>,
     unanswered: FxHashSet<LinkId>,
@@ -62,9 +59,8 @@ impl Notices {
         if haste == Haste::AtOnce || held.is_some_and(|(_, notices)| notices.len() == HELD_MAX) {
             return Some(notice);
         }
-        if held.map_or(Haste::Never, |(most, _)| *most) < haste {
-            let queue = if haste == Haste::None { &mut self.unhurried } else { &mut self.in_turn };
-            queue.push_back((now, link));
+        if held.map_or(Haste::None, |(most, _)| *most) < haste {
+            self.in_turn.push_back((now, link));
         }
         let (most, notices) = self.held.entry(link).or_insert((haste, Vec::new()));
         *most = haste.max(*most);
@@ -86,9 +82,6 @@ impl Notices {
         let older = |age| move |(since, _): &mut (Tick, LinkId)| now - *since >= age;
         while let Some((_, link)) = self.told.pop_front_if(older(timing.tick())) {
             self.unanswered.remove(&link);
-        }
-        while let Some((_, link)) = self.unhurried.pop_front_if(older(timing.wait_for_company())) {
-            self.in_turn.push_back((now, link));
         }
         let (line, least) = (self.in_turn.len(), config.limits.notices);
         self.longest_line = if line == 0 { 0 } else { line.max(self.longest_line) };

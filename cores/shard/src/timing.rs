@@ -165,8 +165,8 @@ impl Timing {
         self.0.read / 16
     }
 
-    /// A notice that nobody waits for gets in line only if its link has carried nothing for this long.
-    pub fn wait_for_company(self) -> Duration {
+    /// A mount follows the move of a directory that it has used within this time.
+    pub fn directory_in_use(self) -> Duration {
         self.0.read * 3
     }
 

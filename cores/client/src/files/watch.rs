@@ -228,6 +228,10 @@ impl File {
             }
             false => self.cover_without_a_hold(session),
         };
+        // The upper cache begins to drop its pages well before the cover ends.
+        if until - now < session.config.leases.read * 5 / 8 {
+            self.need_leases(session);
+        }
         if was_until <= now && now < until {
             session.turn.effects.push(Effect::CatchUp(self.id, None));
             if self.watch.cover.end <= now {

@@ -231,18 +231,17 @@ impl Caps {
             holders.extend(earlier.waiting);
         }
         let count = holders.len();
+        // A kernel answers `getcwd` without asking, lease or no lease.
+        let may_move_a_directory = cap.covers_inode(cap.home());
         for (id, limit) in holders {
             let Some(client) = sessions.get_mut(id) else { continue };
             client.withdraw(cap);
             cx.io.counters.revocations += 1;
             let deadline = client.lease_until().min(limit);
-            let haste = match client.lease_until() {
-                _ if deadline > cx.now() => Haste::InTurn,
-                until if until > cx.now() => Haste::None,
-                _ => Haste::Never,
-            };
+            let is_urgent = deadline > cx.now() || may_move_a_directory;
+            let haste = if is_urgent { Haste::InTurn } else { Haste::None };
             let haste = haste.among(count, &cx.config);
-            let number = if haste == Haste::Never { UNAWAITED } else { number };
+            let number = if haste == Haste::None { UNAWAITED } else { number };
             client.notify(ToClient::Revoke { number, cap }, haste, cx);
             if deadline > cx.now() {
                 let latest = waiting.entry(id).or_insert(deadline);

@@ -141,7 +141,7 @@ impl Clients {
         let holders = caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it));
         for client in holders.chain(watchers) {
             cx.budget.charge_turn(1);
-            if client.session() != session && client.lease_until() > cx.now() {
+            if client.session() != session && client.may_be_using(cx, id) {
                 callbacks.expect_hold(cx, id, (credential, client.session()));
             }
         }

@@ -45,6 +45,10 @@ pub struct ClientSession {
     pub(super) owed_renewal: Option<u64>,
     /// The client caches nothing, so nobody is to wait for it, here or after a move.
     pub(super) is_visiting: bool,
+    /// Its link has been told of a crowd, so it lets its lease lapse between bursts of calls.
+    pub(super) is_one_of_a_crowd: bool,
+    /// When its lease ended, as of the last revocation that had to wait for that.
+    waited_out: Tick,
     /// The shards that moves have told of this session.
     pub(super) exported_to: Vec<ShardId>,
     /// Flow control on the client's present link.
@@ -83,6 +87,8 @@ impl ClientSession {
             lease_until: Tick(0),
             owed_renewal: None,
             is_visiting: false,
+            is_one_of_a_crowd: false,
+            waited_out: Tick(0),
             exported_to: Vec::new(),
             window: FlowWindow::default(),
             deadline: None,
@@ -169,6 +175,17 @@ impl ClientSession {
     /// Until then the client may be using its capabilities.
     pub fn lease_until(&self) -> Tick {
         self.lease_until
+    }
+
+    /// Whether it may be using the inode without asking. A process can have entered a directory that its mount has
+    /// lately used, and only a crowd's mounts keep no lease for that.
+    pub fn may_be_using(&self, cx: &Context, id: Id) -> bool {
+        let is_between_bursts = self.is_one_of_a_crowd
+            && self.origin.is_some()
+            && self.is_linked()
+            && self.waited_out < self.lease_until
+            && cx.now() < self.lease_until + cx.timing().directory_in_use();
+        cx.now() < self.lease_until || id.is_directory() && is_between_bursts
     }
 
     pub fn is_linked(&self) -> bool {
@@ -309,7 +326,7 @@ impl ClientSession {
 
     /// Counts a revocation that had to wait out the client's lease.
     pub fn count_slow_revocation(&mut self) {
-        self.slow_revocations += 1;
+        (self.slow_revocations, self.waited_out) = (self.slow_revocations + 1, self.lease_until);
     }
 
     /// Extends the client's lease as far as the shard's own, and returns what is then left of it.

@@ -1,10 +1,10 @@
 //! A crowded shard, whose clients read in bursts, and a file that all of them read.
 
-use baton_client::Access;
-use baton_protocol::Op;
+use baton_client::{Access, RenameMode};
 use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::{Id, Op};
 use baton_shard::Limits;
-use baton_sim::nodes::{Actor, Settings};
+use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Gate, Rule, ms, sleep, within};
 use futures::future::{join, join_all};
 
@@ -83,6 +83,28 @@ fn a_reader_between_bursts_hears_of_a_change_only_with_its_next_answer() {
         read_once(&stage, &reader).await;
         assert_eq!(answers.get(), 0);
     });
+}
+
+#[test]
+fn a_mount_between_bursts_follows_a_directory_before_its_rename_returns() {
+    for (rest, is_awaited) in [(2 * READ_LEASE, true), (5 * READ_LEASE, false)] {
+        tell_with(Settings { mounts: 1.0, ..crowded() }, async move |stage| {
+            let readers = readers(&stage).await;
+            for reader in &readers {
+                reader.client.getattr(stage.shot).await.unwrap();
+            }
+            sleep(rest).await;
+            let mount = &readers[2 * CROWD];
+            let told = sent_to(mount, Some(A), |it| matches!(it, ToClient::Revoke { .. }));
+            let followed = sent_by(mount, Some(A), |it| matches!(it, ToShard::CaughtUp { .. }));
+            let (told, followed) = (Tally::of(told), Tally::of(followed));
+            let (from, to) = ((Id::ROOT, name("shot")), (stage.anchors[0], name("shot")));
+            stage.operator.rename(from, to, RenameMode::Replace).await.unwrap();
+            assert_eq!(followed.get() > 0, is_awaited);
+            sleep(READ_LEASE / 4).await;
+            assert!(told.get() > 0);
+        });
+    }
 }
 
 #[test]
