@@ -184,6 +184,7 @@ impl Handler<'_> {
             | Wait::Census
             | Wait::Turn
             | Wait::Untried
+            | Wait::Crowd(_)
             | Wait::Share => None,
         }
     }
