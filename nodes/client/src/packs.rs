@@ -1,4 +1,6 @@
 //! Reads listings and small files out of [packs](baton_protocol::pack). Whatever fails here is asked of the shard.
+//!
+//! That is slow to happen in a crowd. Gateways are late when a wave fills them, and one shard cannot do their work.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +15,9 @@ use crate::driver::Driver;
 
 /// After a pack has been late, none is tried for so many read leases.
 const REST_LEASES: u32 = 5;
+
+/// The pack has not come in time, which says nothing against it.
+struct Late;
 
 impl crate::Client {
     /// Dials every shard and gateway now, so that no first call has to. Idle links hold no lease.
@@ -37,19 +42,21 @@ impl Driver {
     }
 
     async fn unpack_listing(self: &Arc<Self>, pack: PackId) -> Option<()> {
-        let listing = pack.listing.decode(&self.read_pack(pack, 0..pack.listing.len).await?)?;
+        let bytes = self.read_pack(pack, 0..pack.listing.len).await.ok()??;
+        let listing = pack.listing.decode(&bytes)?;
         self.with(|core| core.unpack_listing(pack, listing));
         Some(())
     }
 
     /// Tries to get a file's layout, and with `neighbours` those of all small files beside it. Returns false
-    /// at once if no pack has it.
+    /// if no pack has it, or the pack is late.
     pub async fn unpack_layout(self: &Arc<Self>, id: Id, neighbours: bool) -> bool {
         let Some(wanted) = self.with(|core| core.packed_layouts(id, neighbours)) else {
             return false;
         };
         let (start, end) = (wanted.files[0].2.start, wanted.files[wanted.files.len() - 1].2.end);
-        let layouts = self.read_pack(wanted.pack, start..end).await.and_then(|bytes| {
+        let Ok(bytes) = self.read_pack(wanted.pack, start..end).await else { return false };
+        let layouts = bytes.and_then(|bytes| {
             let layouts = wanted.files.into_iter().map(|(file, part, at)| {
                 let bytes = bytes.get((at.start - start) as usize..(at.end - start) as usize)?;
                 Some((file, part.decode(bytes)?))
@@ -60,16 +67,20 @@ impl Driver {
         true
     }
 
-    async fn read_pack(&self, pack: PackId, range: Range<u32>) -> Option<Bytes> {
+    async fn read_pack(&self, pack: PackId, range: Range<u32>) -> Result<Option<Bytes>, Late> {
         if self.host.now() < *self.packs_rest_until.lock() {
-            return None;
+            return Err(Late);
         }
         let lease = self.host.leases().read;
-        match select(self.host.read_pack(pack, range), self.host.sleep(lease / 4)).await {
-            Either::Left((bytes, _)) => bytes,
+        let (patience, rest) = match self.look(|core| core.is_owner_crowded(pack.dir)) {
+            Ok(true) => (lease, lease),
+            _ => (lease / 4, lease * REST_LEASES),
+        };
+        match select(self.host.read_pack(pack, range), self.host.sleep(patience)).await {
+            Either::Left((bytes, _)) => Ok(bytes),
             Either::Right(_) => {
-                *self.packs_rest_until.lock() = self.host.now() + lease * REST_LEASES;
-                None
+                *self.packs_rest_until.lock() = self.host.now() + rest;
+                Err(Late)
             }
         }
     }

@@ -20,6 +20,10 @@ impl Core {
         self.session.links.dial_once(&mut self.session.turn, shard);
     }
 
+    pub fn is_owner_crowded(&self, id: Id) -> bool {
+        self.session.links.is_crowded(self.session.requests.map.owner(id))
+    }
+
     /// A guess stays with its parent's shard, so that it keeps no other lease alive.
     pub(super) fn guess(&mut self) {
         let session = &mut self.session;

@@ -2,12 +2,15 @@
 
 use baton_client::{Access, RenameMode};
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Id, Op};
+use baton_protocol::{Id, NameHash, Op};
 use baton_shard::Limits;
+use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
-use baton_sim::world::{Gate, Rule, ms, sleep, within};
+use baton_sim::world::{Gate, Rule, Traffic, ms, sleep, within};
+use futures::FutureExt;
 use futures::future::{join, join_all};
 
+use crate::guesses::{find, import, install, small_files, wave};
 use crate::stage::*;
 
 const CROWD: usize = 4;
@@ -31,6 +34,10 @@ async fn readers(stage: &Stage) -> [Actor; 3 * CROWD] {
 
 fn is_request(message: &ToShard) -> bool {
     matches!(message, ToShard::Request(_))
+}
+
+fn is_layout(message: &ToShard) -> bool {
+    matches!(message, ToShard::Request(it) if matches!(it.op, Op::Layout { .. }))
 }
 
 #[test]
@@ -130,9 +137,7 @@ fn only_those_who_keep_the_file_open_wait_while_the_rest_of_a_crowd_is_told() {
         let (file, gate) = (keeping.open(stage.file, Access::Read), Gate::default());
         let _slow = slow.each_ref().map(|it| Rule::hold(&gate, sent_by(it, Some(A), anything)));
         slow.iter().for_each(|it| stage.blame(it));
-        let is_read =
-            |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Layout { .. }));
-        let reads = Tally::of(sent_by(&keeping, Some(A), is_read));
+        let reads = Tally::of(sent_by(&keeping, Some(A), is_layout));
         let meanwhile = async {
             sleep(ms(200)).await;
             assert!(within(ms(50), read_once(&stage, &passing)).await.is_some());
@@ -150,4 +155,29 @@ fn only_those_who_keep_the_file_open_wait_while_the_rest_of_a_crowd_is_told() {
         join(stage.publish(), meanwhile).await;
         assert!(reads.get() <= 2, "{} reads", reads.get());
     });
+}
+
+#[test]
+fn a_crowd_does_not_turn_to_the_shard_for_a_pack_that_is_slow_or_was_once_late() {
+    for (delay, layouts) in [(READ_LEASE / 2, 0), (2 * READ_LEASE, 1)] {
+        let settings = Settings { cell: 4000, limits: crowded().limits, ..small_files() };
+        tell_once(0, settings, async move |stage| {
+            let (lib, gate) = (install(&stage).await, Gate::default());
+            let _slow = Rule::hold(
+                &gate,
+                |it| matches!(it, Traffic::Up { message: ToShard::Request(it), .. } if matches!(it.op, Op::Pack(_))),
+            );
+            let slowness = stage.cluster.trouble(Victim::Service);
+            let (_crowd, reader) = (wave(&stage, lib, 20).await, stage.cluster.client());
+            let asked = Tally::of(sent_by(&reader, Some(A), is_layout));
+            let package = find(&reader, lib, 0).await;
+            reader.client.readdir(package, NameHash(0)).await.unwrap();
+            sleep(6 * READ_LEASE).await;
+            join(import(&reader, lib, 0, 0), sleep(delay).map(|()| gate.open())).await;
+            sleep(2 * READ_LEASE).await;
+            import(&reader, lib, 0, 1).await;
+            assert_eq!(asked.get(), layouts);
+            slowness();
+        });
+    }
 }
