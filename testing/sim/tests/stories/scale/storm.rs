@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::Access;
+use baton_protocol::message::ToClient;
 use baton_protocol::{Id, Kind, ShardId};
 use baton_shard::{Effect, Event, Limits, Status};
 use baton_sim::history::Victim;
@@ -199,12 +200,17 @@ fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
         let programs = storm.work(now(), secs(20));
         sleep(secs(4)).await;
         let messages = Tally::messages();
+        let redirects =
+            Tally::of(|it| matches!(it, Traffic::Down { message: ToClient::Redirect { .. }, .. }));
+        // Each redirect comes with another copy of its request, and those have a bound of their own.
+        let (most_redirects, others) = (Cell::new(0), || messages.get() - 2 * redirects.get());
         let rate_over = async |seconds| {
-            let before = messages.get();
+            let (before, redirected) = (others(), redirects.get());
             sleep(secs(seconds)).await;
-            (messages.get() - before) / seconds
+            most_redirects.set(most_redirects.get().max((redirects.get() - redirected) / seconds));
+            (others() - before) / seconds
         };
-        let calm = rate_over(2).await;
+        let before = rate_over(2).await;
 
         let (over, exporter) = (cluster.trouble(Victim::Service), cluster.host(ROOT));
         let exports = exporter.status().counters.exports;
@@ -233,12 +239,15 @@ fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
         over();
         sleep(ms(1500)).await;
         assert_eq!(cluster.count_events(imported), 1);
+        // Caches are still filling, so revocations grow with no stall too.
+        let calm = rate_over(2).await;
         programs.await;
 
         let (its_clients, bundles) = (4300_u64.div_ceil(storm.shots.len() as u64), bundles.get());
         println!(
-            "stalled importer: {calm} messages a second before, {busiest} at most, {queued} queued, {bundles} bundles"
+            "stalled importer: {before} messages a second before, {calm} after, {busiest} and {most_redirects:?} redirects at most, {queued} queued, {bundles} bundles"
         );
         assert!(busiest < calm * 11 / 10 && queued < 3 * its_clients && bundles < 20);
+        assert!(calm < before * 5 / 4 && most_redirects.get() < 40 * its_clients);
     });
 }
