@@ -420,6 +420,9 @@ pub enum ToClient {
     /// So many clients are linked here that their renewals, and the revocations that those make urgent, would be most
     /// of the shard's work. Let the lease lapse whenever nothing depends on it. From wire 20.
     Crowded,
+    /// The revocation that follows goes to thousands, so the shard will be slow for a while. That is no reason to test
+    /// the way to it. From wire 20.
+    Busy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -160,11 +160,6 @@ impl Timing {
         self.0.read / 2
     }
 
-    /// A read that waits for a crowd's answers is told so only after this long.
-    pub fn untold_wait(self) -> Duration {
-        self.0.read / 16
-    }
-
     /// A mount follows the move of a directory that it has used within this time.
     pub fn directory_in_use(self) -> Duration {
         self.0.read * 3

@@ -155,10 +155,10 @@ impl Host for RealHost {
             });
             let receive =
                 futures::stream::poll_fn(move |cx| receiver.poll_recv(cx).map(Result::ok));
-            let receive = receive.inspect(move |message| {
-                if let ToClient::Crowded = message {
-                    dialer.hear_of_a_crowd();
-                }
+            let receive = receive.inspect(move |message| match message {
+                ToClient::Crowded => dialer.hear_of_a_crowd(),
+                ToClient::Busy => dialer.hear_of_a_busy_shard(shard),
+                _ => {}
             });
             Ok(Link { send, receive: receive.boxed() })
         })

@@ -82,6 +82,8 @@ impl Core {
             }
             ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
             ToClient::Crowded => links.crowded(turn, link.shard),
+            // It concerns only whoever dials.
+            ToClient::Busy => {}
             ToClient::NeverRan => requests.forget_copies_by(link),
             ToClient::Watched { id } => self.files.watched(id, turn.now),
             ToClient::Warn { id, nonce } => turn.effects.push(Effect::Warn(id, (link, nonce))),

@@ -20,6 +20,10 @@ use crate::waiting::{Admitted, Wait};
 const CALMING_REST: Duration = Duration::from_micros(10);
 /// A capability revoked this often in quick succession is withheld until its changes pause.
 const STRIKES: u32 = 3;
+/// A revocation that waits for so many windows of notices keeps the shard busy.
+const BUSY_WINDOWS: usize = 8;
+/// Reads are put off until all but one in so many have answered.
+const STRAGGLERS_ONE_IN: usize = 16;
 
 pub struct Revocation {
     pub number: u64,
@@ -181,7 +185,7 @@ impl Caps {
     /// again and again, with nothing to cache, ahead of the answers that the rest of a crowd has yet to give.
     pub fn puts_off(&self, cx: &Context, id: Id, read: &Admitted) -> bool {
         self.revocations.get(&Cap::Inode(id)).is_some_and(|it| {
-            it.waiting.len() > cx.config.limits.notices
+            it.waiting.len() > cx.config.limits.notices.max(it.open_in.len() / STRAGGLERS_ONE_IN)
                 && cx.now() - it.began < self.timing.notice_wait()
                 // Its own answer may depend on this read.
                 && !it.waiting.contains_key(&read.client)
@@ -231,6 +235,9 @@ impl Caps {
             holders.extend(earlier.waiting);
         }
         let count = holders.len();
+        let has_lease = |id| sessions.get(id).is_some_and(|it| it.lease_until() > cx.now());
+        let awaited = holders.iter().filter(|(id, _)| has_lease(*id)).count();
+        let is_busy = awaited > BUSY_WINDOWS * cx.config.limits.notices;
         // A kernel answers `getcwd` without asking, lease or no lease.
         let may_move_a_directory = cap.covers_inode(cap.home());
         for (id, limit) in holders {
@@ -242,6 +249,9 @@ impl Caps {
             let haste = if is_urgent { Haste::InTurn } else { Haste::None };
             let haste = haste.among(count, &cx.config);
             let number = if haste == Haste::None { UNAWAITED } else { number };
+            if is_busy && deadline > cx.now() {
+                client.notify(ToClient::Busy, haste, cx);
+            }
             client.notify(ToClient::Revoke { number, cap }, haste, cx);
             if deadline > cx.now() {
                 let latest = waiting.entry(id).or_insert(deadline);

@@ -156,7 +156,9 @@ impl Link {
         if let (ToClient::Reply(reply), ..20) = (&mut message, self.peer.wire) {
             reply.facts.retain(|it| !matches!(it, Fact::Inode { id, .. } if id.is_striped()));
         }
-        if let (ToClient::NeverRan, ..19) | (ToClient::Crowded, ..20) = (&message, self.peer.wire) {
+        if let (ToClient::NeverRan, ..19) | (ToClient::Crowded | ToClient::Busy, ..20) =
+            (&message, self.peer.wire)
+        {
             return None;
         }
         let answered = match message {

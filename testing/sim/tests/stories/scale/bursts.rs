@@ -181,3 +181,16 @@ fn a_crowd_does_not_turn_to_the_shard_for_a_pack_that_is_slow_or_was_once_late()
         });
     }
 }
+
+#[test]
+fn a_round_with_many_windows_of_readers_is_announced() {
+    for (count, announcements) in [(8 * CROWD, 0), (8 * CROWD + 1, 1)] {
+        tell_once(0, crowded(), async move |stage| {
+            let readers = Vec::from_iter((0..count).map(|_| stage.cluster.client()));
+            join_all(readers.iter().map(|it| read_once(&stage, it))).await;
+            let told = Tally::of(sent_to(&readers[0], Some(A), |it| *it == ToClient::Busy));
+            stage.publish().await;
+            assert_eq!(told.get(), announcements);
+        });
+    }
+}
