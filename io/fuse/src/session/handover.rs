@@ -96,6 +96,7 @@ impl Session {
 
     /// Takes on a request that another process has read, and has not answered.
     pub fn serve_inherited(&self, request: &[u8], handler: impl FnOnce(Request, Reply)) {
+        self.last_stores.note(request);
         match self.kernel.decode(request) {
             Ok((header, Ok(operation), reply)) => self.dispatch(header, operation, reply, handler),
             Ok((_, Err(error), reply)) => reply.error(error),
