@@ -61,6 +61,10 @@ impl Writer {
         Writer { thread, call }
     }
 
+    pub fn may_be_a_ring(self) -> bool {
+        self.call.is_none()
+    }
+
     /// The descriptor, if the call moves its offset.
     pub fn moves_offset_of(self) -> Option<i32> {
         let SystemCall { number, arguments, .. } = self.call?;

@@ -28,6 +28,14 @@ impl Files {
         open.is_writable() || self.abilities.maps_direct_files && serves_rings && are_pages_costly()
     }
 
+    pub(super) fn may_lose_position(&self, open: &OpenFile, flags: i32) -> bool {
+        match self.abilities.lost_positions {
+            LostPositions::Never => false,
+            LostPositions::WithODirect => open.is_direct && flags & libc::O_DIRECT != 0,
+            LostPositions::Always | LostPositions::Unknown => open.is_direct,
+        }
+    }
+
     /// Fails a read or write by io_uring after which Linux would leave the position where it was.
     /// Nothing says whether the call has an offset of its own. `flags` are the descriptor's now.
     pub(super) async fn refuse_if_position_is_lost(
@@ -36,12 +44,7 @@ impl Files {
         thread: u32,
         flags: i32,
     ) -> Result<()> {
-        let may_be_lost = match self.abilities.lost_positions {
-            LostPositions::Never => false,
-            LostPositions::WithODirect => flags & libc::O_DIRECT != 0,
-            LostPositions::Always | LostPositions::Unknown => true,
-        };
-        if open.is_direct && may_be_lost && stacks::works_for_a_ring(thread).await {
+        if self.may_lose_position(open, flags) && stacks::works_for_a_ring(thread).await {
             // After this error a recent libuv makes the call by a thread of its own.
             return Err(Errno::OPNOTSUPP.into());
         }

@@ -76,7 +76,10 @@ impl Files {
             Place::Both(_) => !is_by_an_appender(piece),
             Place::Offset | Place::Either => true,
         };
-        if needs_position {
+        if needs_position
+            && self.may_lose_position(open, piece.flags)
+            && Writer::of(piece.caller.thread, piece.flags).await.may_be_a_ring()
+        {
             self.refuse_if_position_is_lost(open, piece.caller.thread, piece.flags).await?;
         }
         Ok(plan)
