@@ -86,3 +86,24 @@ fn one_of_many_small_files_is_committed_in_place_of_its_mark() {
     make_file(story, &[10; 2]);
     assert_eq!(make_file(story, &[10]), "exact mark, flush, |, release");
 }
+
+#[test]
+fn one_of_a_series_of_files_is_not_committed_just_ahead_of_the_next_create() {
+    let story = &mut mount();
+    // Returns what is committed at the close, and what a moment later.
+    let mut close_a_file = |pause| {
+        let (handle, size) = (story.act(|core| core.open(frame().id, Access::Write)), &mut 0);
+        let write = Write::At(0, vec![1; 10].into());
+        story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
+        serve(story, size);
+        story.act(|core| core.close(handle));
+        let at_once = serve(story, size).join(", ");
+        story.wait(pause);
+        [at_once, serve(story, size).join(", ")]
+    };
+    for _ in 0..32 {
+        assert_eq!(close_a_file(1), ["flush", ""]);
+    }
+    assert_eq!(close_a_file(16), ["", "flush"]);
+    assert_eq!(close_a_file(16), ["flush", ""]);
+}
