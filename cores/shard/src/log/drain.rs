@@ -14,7 +14,18 @@ use std::time::Duration;
 
 use baton_protocol::Tick;
 
-use crate::state::Lsn;
+use crate::state::{Edit, Lsn};
+
+/// The end of a transaction or of an intent does not. Its verdict is durable, or is logged before it, so the store
+/// alone comes to the same end.
+pub fn leaves_work_half_done(edit: &Edit) -> bool {
+    matches!(
+        edit,
+        Edit::Export { .. }
+            | Edit::Transaction { transaction: Some(_), .. }
+            | Edit::Intent { intent: Some(_), .. }
+    )
+}
 
 /// The end of a group commit.
 #[derive(Clone, Copy)]

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use baton_client::RenameMode;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Kind, ShardId};
 use baton_shard::Event;
+use baton_sim::audit;
 use baton_sim::campaign::Campaign;
 use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::workload;
-use baton_sim::world::{Room, Traffic, is_of_log, ms, now, secs, sleep, world};
+use baton_sim::world::{Room, Traffic, is_of_log, ms, now, secs, simulate, sleep, within, world};
 
 use crate::stage::*;
 
@@ -48,6 +50,29 @@ async fn kill_the_owner_of_undrained_records(stage: Stage) {
 #[test]
 fn no_change_waits_for_the_store_and_none_is_lost_with_its_server() {
     tell(kill_the_owner_of_undrained_records);
+}
+
+#[test]
+fn a_rename_between_shards_returns_before_its_end_is_drained_and_the_store_alone_finishes_it() {
+    let story = async {
+        let stage = Stage::set(Settings::default()).await;
+        let (cluster, to) = (stage.cluster.clone(), (stage.anchors[2], name("moved")));
+        let watched = cluster.clone();
+        cluster.events.take();
+        let stall = cluster.hold("fault: all logs stalled", Victim::Store, move |traffic| {
+            matches!(traffic, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if is_of_log(key, None))
+                && watched.count_events(|it| matches!(it, Event::Transacted { .. })) > 0
+        });
+        let actor = cluster.client();
+        let rename = actor.rename((stage.shot, name("file")), to.clone(), RenameMode::Replace);
+        within(ms(500), rename).await.expect("it has waited for the store").unwrap();
+        drop(stall);
+        cluster.give_up_undrained_records();
+        audit::the_tree_is_whole(&cluster).await;
+        let found = cluster.client().client.lookup(to.0, &to.1).await.unwrap();
+        assert_eq!(found.value.map(|it| it.id), Some(stage.file));
+    };
+    simulate(0, false, story).result.unwrap();
 }
 
 #[test]
@@ -150,8 +175,6 @@ fn a_store_that_has_gone_back_is_not_served() {
 #[cfg(debug_assertions)]
 mod defences {
     use baton_protocol::sabotage::{Defence, without};
-    use baton_sim::audit;
-    use baton_sim::world::{simulate, within};
 
     use super::*;
     use crate::defences::needs_on;
@@ -207,11 +230,7 @@ mod defences {
                 stage
                     .cluster
                     .client()
-                    .rename(
-                        (stage.shot, file.clone()),
-                        (to, file),
-                        baton_client::RenameMode::Replace,
-                    )
+                    .rename((stage.shot, file.clone()), (to, file), RenameMode::Replace)
                     .await,
             );
         });
