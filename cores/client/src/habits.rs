@@ -12,8 +12,6 @@ use baton_protocol::Tick;
 /// So many more small writes must have been waited for at once than continued, since a few prove nothing.
 const LONE_WRITES_ENOUGH: u8 = 32;
 const LONE_WRITES_MAX: u8 = LONE_WRITES_ENOUGH + 16;
-/// A large write that is committed for nothing waits for its block, which takes as long as so many marks.
-const MARKS_FOR_A_BLOCK: u8 = 4;
 /// So many writers make a **series**, if each is closed soon after the last.
 const SERIES: u8 = 32;
 /// A program's buffer is a multiple of this, and few whole files are.
@@ -48,8 +46,6 @@ pub(crate) enum Sequel {
 #[derive(Default)]
 pub(crate) struct Habits {
     lone_writes: u8,
-    /// The same for those that need a block. Each counts as a wrong guess until it has been waited for.
-    large_lone_writes: u8,
     /// The last write that may have begun a stream did.
     has_streams: bool,
     closes_in_a_row: u8,
@@ -57,12 +53,6 @@ pub(crate) struct Habits {
 }
 
 impl Habits {
-    pub fn note(&mut self, write: FirstWrite) {
-        if !write.is_small && !self.expects_a_stream(write) {
-            self.large_lone_writes = self.large_lone_writes.saturating_sub(MARKS_FOR_A_BLOCK);
-        }
-    }
-
     pub fn learn(&mut self, write: FirstWrite, sequel: Sequel) {
         if write.is_small && !self.expects_a_stream(write) {
             self.lone_writes = match sequel {
@@ -70,9 +60,6 @@ impl Habits {
                 Sequel::Close => self.lone_writes,
                 Sequel::Wait => (self.lone_writes + 1).min(LONE_WRITES_MAX),
             };
-        } else if !write.is_small && sequel == Sequel::Wait {
-            let count = self.large_lone_writes + MARKS_FOR_A_BLOCK + 1;
-            self.large_lone_writes = count.min(LONE_WRITES_MAX);
         }
         if write.may_begin_a_stream {
             self.has_streams = sequel == Sequel::Write;
@@ -84,10 +71,9 @@ impl Habits {
         write.may_begin_a_stream && self.has_streams
     }
 
-    /// Then its commit spares its mark, and leaves nothing for a sync or a rename to wait for.
+    /// Then its commit is no slower than its mark would be, and leaves nothing for a sync or a rename to wait for.
     pub fn expects_no_other(&self, write: FirstWrite) -> bool {
-        let count = if write.is_small { self.lone_writes } else { self.large_lone_writes };
-        count >= LONE_WRITES_ENOUGH && !self.expects_a_stream(write)
+        write.is_small && self.has_lone_writes() && !self.expects_a_stream(write)
     }
 
     /// A writer has been closed. It begins a new series if there has been none for `pause`.

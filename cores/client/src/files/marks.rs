@@ -82,8 +82,7 @@ impl Marking {
     }
 
     pub fn note_write(&mut self, session: &mut Session, bytes: &Range<u64>) {
-        let first = self.first_write(session, bytes).inspect(|it| session.habits.note(*it));
-        let next = first.map_or(Writes::Several, Writes::One);
+        let next = self.first_write(session, bytes).map_or(Writes::Several, Writes::One);
         if let Writes::One(first) = std::mem::replace(&mut self.writes, next) {
             session.habits.learn(first, Sequel::Write);
         }

@@ -88,18 +88,6 @@ fn one_of_many_small_files_is_committed_in_place_of_its_mark() {
 }
 
 #[test]
-fn so_is_one_of_many_large_files_until_a_few_have_been_continued() {
-    let story = &mut mount();
-    for _ in 0..28 {
-        assert_eq!(make_file(story, &[100]), "exact mark, flush, release, |");
-    }
-    assert_eq!(make_file(story, &[100]), "flush, release, |");
-    assert_eq!(make_file(story, &[10]), "exact mark, flush, release, |");
-    assert_eq!(make_file(story, &[100; 2]), "flush, exact mark, flush, release, |");
-    assert_eq!(make_file(story, &[100]), "exact mark, flush, release, |");
-}
-
-#[test]
 fn one_of_a_series_of_files_is_not_committed_just_ahead_of_the_next_create() {
     let story = &mut mount();
     // Returns what is committed at the close, and what a moment later.
