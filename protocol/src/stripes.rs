@@ -159,7 +159,8 @@ impl Inode {
 pub fn merge_inodes<'a>(dir: &Inode, stripes: impl IntoIterator<Item = &'a Inode>) -> Inode {
     let (mut merged, mut ctime_nanos, mut mtime_nanos) = (dir.clone(), 0_u64, 0_u64);
     // Once it has been removed, its attributes change without theirs.
-    for stripe in stripes.into_iter().filter(|it| it.data_version >= dir.data_version) {
+    let counts = |it: &&Inode| dir.nlink > 0 || it.data_version >= dir.data_version;
+    for stripe in stripes.into_iter().filter(counts) {
         merged.mtime = merged.mtime.max(stripe.mtime);
         merged.ctime = merged.ctime.max(stripe.ctime);
         ctime_nanos = ctime_nanos.saturating_add(stripe.size);

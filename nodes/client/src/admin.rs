@@ -22,7 +22,11 @@ impl Client {
 
     /// See [`Op::AcceptOlderHead`].
     pub async fn accept_older_head(&self, dir: Id) -> Result<()> {
-        self.driver().ask(Op::AcceptOlderHead { dir }).await.map(drop)
+        self.driver().ask(Op::AcceptOlderHead { dir }).await?;
+        match dir.unstriped() {
+            dir if dir.is_striped() => self.realign_stripes(dir).await,
+            _ => Ok(()),
+        }
     }
 
     /// What a gateway asks for.

@@ -10,7 +10,7 @@ use baton_protocol::bulk::{Found, Scanned};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::snapshot::{Era, Past, PastInode, PastRead};
 use baton_protocol::stripes::{Page, merge_inodes, merge_pages};
-use baton_protocol::{AttrChange, Error as Refusal, Id, Name, NameHash, Op};
+use baton_protocol::{AttrChange, Error as Refusal, Id, Name, NameHash, Op, XattrMode, acl};
 use futures::future::{try_join, try_join_all};
 
 use crate::{Attr, Client, DirPage, Error, Leased, Result, Stale};
@@ -108,6 +108,18 @@ impl Client {
             }
         };
         self.unraced(attempt).await?
+    }
+
+    /// Gives every stripe the directory's [rules](baton_protocol::Rules) again, after one of them has gone back.
+    pub(crate) async fn realign_stripes(&self, dir: Id) -> Result<()> {
+        for name in [acl::ACCESS, acl::DEFAULT] {
+            let inode = self.peek(dir).await?.value;
+            let xattr = Some((name.into(), acl::xattr(&inode, name).cloned(), XattrMode::Any));
+            let (mode, uid, gid) = (Some(inode.mode), Some(inode.uid), Some(inode.gid));
+            let change = AttrChange { mode, uid, gid, xattr, ..AttrChange::default() };
+            self.set_attr_of_stripes(dir, &change).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn read_stripes(&self, dir: Id, after: NameHash) -> Result<DirPage> {

@@ -12,8 +12,8 @@ def servers_of(c, path):
 def crowded(c, shot="/show/shot"):
     """A new `frames` as each mount has it, empty, whose stripes a crowd of two has had dealt to all servers."""
     if not os.path.exists(c.a + "/show"):
+        must(c, "stripe", "/", "--names", "frames,logs")
         must(c, "volume", "create", "/show")
-        must(c, "stripe", "/show", "--names", "frames,logs")
     os.makedirs(c.a + shot + "/frames")
     a, b = c.a + shot + "/frames", c.b + shot + "/frames"
 
@@ -72,6 +72,9 @@ def striped_directory_is_changed_and_removed_whole(c):
     os.utime(a, ns=(5, 7))
     if (seen := os.stat(b)).st_mtime_ns != 7 or seen.st_mode != 0o42750:
         return f"it shows {seen}"
+    must(c, "move", "/show/shot/frames", "--to", "server-2")
+    if (servers := servers_of(c, "/show/shot/frames")) != {"server-2"}:
+        return f"after its move, its stripes are on {servers}"
     os.rename(a, a := c.a + "/show/moved")
     for number in range(16):
         if (error := error_of(os.rmdir, a)) != "ENOTEMPTY":

@@ -59,7 +59,7 @@ impl Relocation {
 pub struct Plan {
     pub path: String,
     pub server: String,
-    /// The directory, then those that were renamed in under it.
+    /// The directory and any stripes of its own, then those that were renamed in under it.
     pub dirs: Vec<Id>,
     files_seen: usize,
     files_left_behind: usize,
@@ -124,7 +124,8 @@ impl Plan {
         let (top, path) = (object.existing()?, &object.shown());
         ensure!(top.kind == Kind::Directory, "{path} is not a directory; name the one it is in");
         ensure!(top.id.is_subtree(), "{path} is too deep to move alone; name a directory above it");
-        let (mut dirs, mut files, mut names_seen) = (vec![top.id], Vec::new(), 0);
+        let mut dirs = Vec::from_iter([top.id].into_iter().chain(top.id.stripes()));
+        let (mut files, mut names_seen) = (Vec::new(), 0);
         let mut unread = VecDeque::from([(top.id, NameHash::default())]);
         let is_taken = |dirs: &[Id], id: Id| dirs.iter().any(|dir| id.is_under(dir));
         let deadline = Instant::now() + WALK;
@@ -181,8 +182,8 @@ impl Plan {
     pub fn describe(&self, verb: &str) -> String {
         let Plan { path, server, files_seen: seen, files_left_behind: left, .. } = self;
         let mut text = format!("{path} {verb} {server}.\n");
-        if self.dirs.len() > 1 {
-            text += &format!("Directories renamed in, and taken along: {}.\n", self.dirs.len() - 1);
+        if let renamed @ 1.. = self.dirs[1..].iter().filter(|it| !it.is_stripe()).count() {
+            text += &format!("Directories renamed in, and taken along: {renamed}.\n");
         }
         if *left > 0 {
             let share = 100.0 * *left as f64 / *seen as f64;

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 
 use baton_protocol::stripes::Policy;
-use baton_protocol::{AttrChange, Entry, Id, Ino, Inode, Kind, Name, NewInode};
+use baton_protocol::{
+    AttrChange, Entry, Id, Ino, Inode, Kind, Name, NewInode, Presumed, XattrMode,
+};
 
 use super::Draft;
 use crate::format::Key;
@@ -28,15 +30,22 @@ impl Draft<'_> {
         if kind != Kind::Directory {
             return Ok(Birth { entry: Entry { id: dir.file(ino), ino, kind }, new });
         }
-        let policy = self.get(dir, Key::Directory)?.as_ref().and_then(Policy::of);
-        let policy = policy.filter(|_| self.heeds_policies);
-        policy.iter().for_each(|it| it.bequeath(new.to_mut()));
-        let striped = policy.filter(|it| self.may_stripe && it.covers(name));
+        let striped =
+            self.inherit_policy(dir, &mut new)?.filter(|it| self.may_stripe && it.covers(name));
         let id = match striped.and_then(|it| dir.striped_subdirectory(it.stripes, ino)) {
             Some(id) => id,
             None => self.next_subdirectory(dir, ino)?,
         };
         Ok(Birth { entry: Entry { id, ino, kind }, new })
+    }
+
+    pub(super) fn inherit_policy(
+        &self,
+        dir: Id,
+        new: &mut Cow<NewInode>,
+    ) -> Result<Option<Policy>, Halt> {
+        let policy = self.get(dir, Key::Directory)?.as_ref().and_then(Policy::of);
+        Ok(policy.filter(|_| self.heeds_policies).inspect(|it| it.bequeath(new.to_mut())))
     }
 
     pub(super) fn put_stripes(&mut self, dir: Id, inode: &Inode) {
@@ -47,7 +56,13 @@ impl Draft<'_> {
 
     /// Takes a [`Step::SetAttr`].
     pub fn set_attr_of_copy(&mut self, id: Id, change: &AttrChange) -> Result<(), Halt> {
-        self.set_attr(id, change)?;
+        let mut change = change.clone();
+        // The directory's own part has the conditions, so a change also mends a copy that has gone back.
+        if id.is_stripe() {
+            change.presumed = Presumed::default();
+            change.xattr.iter_mut().for_each(|(_, _, mode)| *mode = XattrMode::Any);
+        }
+        self.set_attr(id, &change)?;
         let mut inode = self.inode(id)?;
         inode.data_version += 1;
         if id.is_stripe() {

@@ -1,5 +1,7 @@
 //! Making volumes, and counting what is in them.
 
+use std::borrow::Cow;
+
 use baton_protocol::volume::{QuotaChange, Usage, VOLUMES_MAX, Volume};
 use baton_protocol::{Entry, Error, Id, Ino, Inode, Kind, NewInode};
 
@@ -35,7 +37,9 @@ impl Draft<'_> {
             return Err(Error::TooLarge.into());
         }
         let entry = Entry { id: Id::of_volume(last + 1), ino, kind: new.kind };
-        self.bear(Id::ROOT, &volume.name, new, entry)?;
+        let mut new = Cow::Borrowed(new);
+        self.inherit_policy(Id::ROOT, &mut new)?;
+        self.bear(Id::ROOT, &volume.name, &new, entry)?;
         self.change.edits.push(Edit::Volume { id: entry.id, volume: Some(volume.clone()) });
         Ok(entry)
     }
