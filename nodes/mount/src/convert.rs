@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_fuse::{self as fuse, Errno, SetTime};
-use baton_protocol::{Inode, Name, Timestamp};
+use baton_protocol::{Inode, Name, Timestamp, stripes};
 use bytes::Bytes;
 
 /// Why a request failed. Every error becomes an errno here, and nowhere else.
@@ -38,8 +38,9 @@ pub fn permissions(mode: u32) -> u16 {
 }
 
 pub fn xattr_names(inode: &Inode, caller: fuse::Caller) -> Bytes {
-    let shown = inode.xattrs.iter().filter(|it| caller.uid == 0 || !it.0.starts_with(b"trusted."));
-    shown.flat_map(|(name, _)| name.iter().copied().chain([0])).collect()
+    let names = inode.xattrs.iter().map(|it| &it.0).filter(|it| *it != stripes::POLICY);
+    let shown = names.filter(|it| caller.uid == 0 || !it.starts_with(b"trusted."));
+    shown.flat_map(|name| name.iter().copied().chain([0])).collect()
 }
 
 pub fn timestamp(time: SetTime) -> Timestamp {

@@ -32,7 +32,7 @@ def picture(top):
     """All that a program can see of a tree, but for times and numbers."""
     def of(path):
         it = os.lstat(path)
-        return it.st_mode, it.st_gid, *([it.st_nlink, get(path)] if stat.S_ISREG(it.st_mode) else [picture(path)])
+        return it.st_mode, it.st_gid, os.listxattr(path), *([it.st_nlink, get(path)] if stat.S_ISREG(it.st_mode) else [picture(path)])
 
     names = {name: of(f"{top}/{name}") for name in os.listdir(top)}
     counted = os.stat(top).st_nlink - 2 - sum(stat.S_ISDIR(it[0]) for it in names.values())
