@@ -159,5 +159,5 @@ def events_name_the_striped_directory(c):
     must(c, "volume", "set", "/show", "--events", "1d")
     os.chmod(a, 0o700), os.mkdir(a + "/v1"), put(a + "/v1/new", b"x"), put(a + "/old", b"x"), os.rename(a + "/v1", a + "/v2")
     paths = {f"/show/shot/frames/{it}" for it in ("v1", "v1/new", "old", "v2")}
-    if not wait_for(lambda: {it.rstrip("/") for it in must(c, "events", "/show", "--since", "1h").split() if it.startswith("/")} == paths, 30):
+    if not wait_for(lambda: {it.rstrip("/") for it in must(c, "events", "/show", "--since", "1h").split() if it.startswith("/show/")} == paths, 30):
         return must(c, "events", "/show", "--since", "1h")
