@@ -8,6 +8,9 @@ use std::time::Duration;
 use crate::workload;
 use crate::world::{Counts, simulate};
 
+/// A debug build keeps several copies of a workload's future on the stack.
+const STACK_BYTES: usize = 16 << 20;
+
 #[derive(Debug, Default)]
 pub struct Campaign {
     pub seeds: u64,
@@ -49,7 +52,12 @@ impl Campaign {
                 progress(seed, &campaign);
             }
         };
-        std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        std::thread::scope(|scope| {
+            for _ in 0..threads {
+                let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+                thread.spawn_scoped(scope, work).expect("a thread can be started");
+            }
+        });
         campaign.into_inner().expect("no panic escapes a run")
     }
 }
