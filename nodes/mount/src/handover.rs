@@ -125,14 +125,15 @@ impl Heir {
     pub fn take_over(
         self,
         host: Arc<dyn Host>,
-        estate: Estate,
-        descriptors: Vec<OwnedFd>,
+        (estate, descriptors): (Estate, Vec<OwnedFd>),
+        just_before: impl FnOnce(),
     ) -> io::Result<Mount> {
         let Heir { session, options } = self;
         let descriptors = descriptors.into_iter().map(File::from).collect();
         let (file_system, inheritance) =
             FileSystem::inherit((host.clone(), &session, options.clone()), estate, descriptors);
         let (readers, pools) = crate::start_threads(&session, &file_system)?;
+        just_before();
         if !session.custody().take_over() {
             return Err(io::Error::other("it has stopped waiting for this process, or has died"));
         }

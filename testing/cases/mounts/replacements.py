@@ -7,6 +7,7 @@ from helpers.processes import has_ended, is_stopped, wait_until, wait_until_held
 from helpers.stores import address, servers, start
 from mounts.options import install_the_package
 from mounts.restarts import FRAME, Tasks, mounts_at
+from names.removals import open_until_freed
 
 ONE_SERVER = ("--servers", "1")
 MNT_FORCE, SYS_EXIT = 1, 60
@@ -153,6 +154,12 @@ def new_process_that_stops_at_its_last_step_harms_the_old_mount(c):
     if render.returncode or c.times_logged("server-*", "a write lease expired") or run("flock", "-n", c.b + "/texture", "true") == 0:
         return f"a task has ended with {render.returncode}, or a lease or a lock is lost"
     return tasks.symptom()
+
+
+@case(*ONE_SERVER, bug="H1880")
+def replacement_that_is_told_to_stop_unmounts(c):
+    begin_to_replace(c, "new", prefix=struck(c, "signal=TERM:when=1")).wait(90)
+    return (mounts_at(c.a) != 1 or error_of(put, c.a + "/frame", FRAME)) and "a replacement that was told to stop has ended the mount"
 
 
 @case(*ONE_SERVER, bug="R1660")
@@ -377,6 +384,14 @@ def replacement_loses_what_is_open(c):
     if run("flock", "-n", c.a + "/shot", "true") == 0 or sorted([first, *(it.name for it in listing)]) != names:
         return "a directory has been locked twice, or its listing is wrong"
     return [os.pread(it, 1 << 20, 0) for it in (*files, nameless)] != [FRAME] * 3 and "an open file has lost its bytes"
+
+
+@case(*ONE_SERVER, "--write-lease", "6s", bug="R1660")
+def removed_file_goes_stale_after_a_replacement(c):
+    """Only the mount has it open. One replacement comes before it does that, and one after."""
+    remove = lambda path: (os.unlink(path), replace(c), time.sleep(3), replace(c, "newer"))
+    fd = open_until_freed(c, lambda path: put(path, FRAME), os.O_PATH, remove)
+    return (failed := error_of(os.fstat, fd)) and f"a removed file gave {failed} through an O_PATH descriptor"
 
 
 @case(*ONE_SERVER, bug="R1660")

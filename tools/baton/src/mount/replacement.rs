@@ -15,6 +15,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -30,6 +31,7 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use tokio::net::UnixListener;
 
 use super::background;
@@ -161,9 +163,23 @@ pub fn check_that_it_can_be_replaced(mount: &mounts::Mount) -> Result<()> {
     mount.process().map(drop).context(why).with_context(|| refusal(mount))
 }
 
+/// Until an heir takes over, a signal to stop ends it at once. If that were put off, it would unmount.
+pub struct Candidacy(Arc<AtomicBool>);
+
+impl Candidacy {
+    pub fn begin() -> io::Result<Candidacy> {
+        let lasts = Arc::new(AtomicBool::new(true));
+        for signal in [SIGTERM, SIGINT, SIGUSR1] {
+            signal_hook::flag::register_conditional_default(signal, lasts.clone())?;
+        }
+        Ok(Candidacy(lasts))
+    }
+}
+
 /// Makes this process that of the `running` mount. This blocks.
 pub fn take_over(
     (running, mountpoint): (&mounts::Mount, &Path),
+    candidacy: Candidacy,
     host: Arc<RealHost>,
     identity: &Identity,
     options: &mut Options,
@@ -183,7 +199,8 @@ pub fn take_over(
         let heir = Heir::new(mountpoint, options.clone(), (greeting.connection, descriptors))?;
         stream.write_all(b"!").context("it has stopped waiting for this process")?;
         let (estate, descriptors) = receive(&stream)?;
-        let mount = heir.take_over(host, estate, descriptors)?;
+        let last_chance = || candidacy.0.store(false, SeqCst);
+        let mount = heir.take_over(host, (estate, descriptors), last_chance)?;
         background::announce_main_process();
         anyhow::Ok(mount)
     };
