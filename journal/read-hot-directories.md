@@ -65,6 +65,14 @@ A writer among 10,000 readers needs two rounds, of about 60,000 packets. Where a
 - **The lookup that ends a lapse granted a followed directory's times again,** so each `mkdir` of a publish made a round: 8,100 revocations for 1,800. It no longer tells an inode that the client has.
 - We first put off every read of a file that many were watching. But a library client says that it is watching at each open, so that would have delayed tasks.
 
+## What checked it
+- Each story of `scale::bursts` fails without its mechanism. In two thirds of the random runs a crowd is two or three clients, and about 2,000 seeds passed.
+- With a build that told every link of a crowd, and took two readers for one, 147 cases of caches, sizes, appends and names passed on real mounts. One failed, because it counts the commits of a log that two mounts follow.
+- Two mounts behind 400 library clients saw every change after rests of up to 4 s and after moves, in `getcwd` and mappings too. So they did behind 400 clients of wire 19.
+- One test had to change. The stalled importer's baseline had counted the renewals that follow each client's start, and with no stall at all the rate now rose by 17% over it.
+
+A profile of the assets' thread is flat: the kernel has 29%, and the largest function, which allocates, 6%.
+
 ## Not built
 | Option | Why not, by reasoning |
 |---|---|

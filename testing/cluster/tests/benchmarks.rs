@@ -54,7 +54,7 @@ fn a_night_through_the_library_in_two_processes_with_a_dead_client_and_a_slow_on
 #[test]
 fn each_shards_part_of_a_night_can_be_played_alone() {
     let cluster = servers_only();
-    for part in ["software", "shot"] {
+    for part in ["software", "shot", "assets"] {
         let line = format!("night --only {part} --seconds 2 --software-files 200");
         bench(&cluster, &line, &["requests_per_task", "busiest_thread_ms_per_task"]);
     }

@@ -63,12 +63,15 @@ fn a_steady_reader_keeps_its_lease_and_so_does_an_open_file() {
         let [_others @ .., steady, idle] = readers(&stage).await;
         let file = idle.open(stage.file, Access::Read);
         let asked = [&steady, &idle].map(|it| Tally::of(sent_by(it, Some(A), is_request)));
+        let renewals = sent_by(&idle, Some(A), |it| matches!(it, ToShard::Renew { .. }));
+        let renewals = Tally::of(renewals);
         for _ in 0..100 {
             steady.stat(stage.file).await.unwrap();
             sleep(READ_LEASE / 10).await;
         }
         file.read(0..4).await.unwrap();
         assert_eq!(asked.map(|it| it.get()), [0, 0]);
+        assert!(renewals.get() >= 19, "the file has at times had under half of its lease");
     });
 }
 
