@@ -41,6 +41,18 @@ The word only narrows the shard's record, so the record is still the one place t
 - We first meant to have a thread only say that it is reading. A killed thread ends as it returns from a system call, and a reader that polls spends much of its time in `read`. By our estimate some crashes in a hundred would have left no word. So while a file could be mapped, a thread polls first, and reads by `readv`.
 - The watchdog first waited until the mount's process had gone, which only an old kernel needs. The black box waits for just that, and then runs `umount -f`. One of its 25 kills then left a whole file refused. We take it that the unmount came first, since that build left no reason. The word now says why it vouches for nothing, and the same seed had 25 sound words in 25 kills.
 - We thought of deciding before the eviction, while the hold still has its own mark. That needs no stored change, but fails for a mount that returns after a write lease.
+- The check then searched `/proc` for the watchdog between dating a kill and making it. On a busy machine that took up to 0.7 s, so the judge missed the last writes, and condemned seed 24104 for them. It now searches first.
+
+## The checks
+| Check | Result |
+|---|---|
+| The black box with these loads, seeds 24101 to 24104, each on a build with the fix | All kept. In 24103 and 24104, on three busy cores, `umount -f` beat the watchdog in 3 of 42 kills, and 79 errors were conceded for that. The other two conceded nothing |
+| The same with all faults and loads, seed 24013 | Kept: 129,465 operations, 22 faults |
+| 49 deaths by `SIGKILL` and `SIGABRT`, some after a freeze, under seven kinds of mappers | 227 files lacked a store or a write, and all were refused. All 49 that were only read could be read |
+| 32 deaths during or after `baton mount --replace` | 81 and all; all 32 |
+| An independent test, with pinned pages, truncates and a second mount: 49 deaths | 269 and all; all 49 |
+
+Two of the cases also passed once under Linux 6.12. We did not time the `poll`, and the simulator has no watchdog.
 
 ## P1750
 Linux asks for the size with the handle before a cached read, and before a seek to the end. The first must fail for an incomplete file, so both did. The caller's stack tells them apart. A seek shows no more than `fstat` does, and the next read asks again.

@@ -171,7 +171,9 @@ impl Account {
                     let its = names.into_iter().filter(|(_, it)| it.id == id);
                     claims.extend(its.map(|(_, it)| Claim::of_name(parent, it)));
                 }
-                for ((dir, name), _) in self.names.iter().filter(|((dir, _), _)| *dir != parent) {
+                for ((dir, name), _) in
+                    self.names.iter().filter(|((dir, _), _)| dir.unstriped() != parent)
+                {
                     let entry = client.lookup(*dir, name.clone()).await?.filter(|it| it.id == id);
                     claims.extend(entry.map(|it| Claim::of_name(*dir, it)));
                 }
