@@ -27,12 +27,25 @@ The holder stands still for less than its write lease allows, so a frozen heir c
 
 ### Coming to rest
 To stop reading requests would not do: our notices and own calls wait for locks of the kernel, whose holders wait for us. So the holder reads on, and parks the requests of programs. It lets those go on whose node it is waiting for, and all of them after 10 ms, 20 ms and so on.
-A fetch that needs a loan rests with its page locked, where drops already go around it. A wait for a file lock is given up at the shard and parked.
+A fetch that needs a loan rests with its page locked, where drops already go around it. It too goes on if work may be waiting for it. A wait for a file lock is given up at the shard and parked.
 
 ## Wrong guesses
 - We counted only notices as waiting for a node. But our own call passes a file's lock after each append elsewhere, and waited behind a parked `write`. Four of ten pauses took over 4 s. Every node that we visit now counts.
 - The mount shows the kernel its root's mode once, and the heir did that again. The kernel ignores such answers while names are in doubt, so the first `stat` gave `ESTALE`. That flag now travels.
 - A pause that came just as a wait for a lock began ended it with `EINTR`, which Linux passed on as error 512.
+- A fetch rested each time that a change elsewhere made it start again, so one that had been let go never ended. Under the black-box check, half of all pauses took 5 to 14 s. It now rests once, and the longest of 20 took 1.6 s.
+- A signal to stop was put off until the heir had taken over, and then unmounted (H1880). Until that step it now ends the heir at once.
+
+## Figures
+A debug build on four cores of a busy machine, with buffered writes in a tenth of the open files:
+
+| Cached nodes | Open files | Pause |
+|---|---|---|
+| 20,000 | 1,000 | 0.2 s |
+| 200,000 | 10,000 | 1.2 to 1.6 s |
+
+`scripts/check-healing --faults replace` rendered 695 frames through 30 replacements, and no attempt failed. `scripts/check-black-box --faults replace-mount` takes a replacement for no fault, and found every promise kept.
+The code did not shrink: about 1,200 lines went, and 2,900 came.
 
 ## Release 0.2.1
 It cannot hand over, so the command refuses it.

@@ -16,7 +16,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use crate::attach::device_of;
 use crate::hidden_root::SideDoor;
 use crate::kernel::Generation;
-use crate::pause::Awaited;
+use crate::pause::{Awaited, RENAME_LOCK};
 use crate::probers::Probers;
 use crate::{NodeId, sys, wire};
 
@@ -186,6 +186,7 @@ impl Visited {
     }
 
     pub fn rename_into(&self, other: &Visited, name: &[u8]) -> Result<(), Errno> {
+        let _awaited = Awaited::new(RENAME_LOCK);
         rustix::fs::renameat(&self.0, name, &other.0, name)
     }
 

@@ -31,23 +31,31 @@ struct State {
     /// A request may rest before it is counted, while its reader still keeps a freeze off.
     work: isize,
     is_frozen: bool,
-    awaited: Vec<NodeId>,
+    /// With whether the wait counts as work.
+    awaited: Vec<(NodeId, bool)>,
 }
 
 /// While this lasts, a notice or a call of ours may be waiting for the lock or the pages of that node.
-pub(crate) struct Awaited(NodeId);
+pub(crate) struct Awaited(NodeId, bool);
+
+/// Among the awaited nodes, it stands for the lock that every rename between two directories takes.
+pub const RENAME_LOCK: NodeId = NodeId(0);
 
 impl Awaited {
     pub(crate) fn new(node: NodeId) -> Awaited {
-        PAUSE.state.lock().awaited.push(node);
-        Awaited(node)
+        Awaited::by(node, true)
+    }
+
+    fn by(node: NodeId, is_work: bool) -> Awaited {
+        PAUSE.state.lock().awaited.push((node, is_work));
+        Awaited(node, is_work)
     }
 }
 
 impl Drop for Awaited {
     fn drop(&mut self) {
-        let awaited = &mut PAUSE.state.lock().awaited;
-        awaited.swap_remove(awaited.iter().rposition(|it| *it == self.0).expect("it is listed"));
+        let (awaited, own) = (&mut PAUSE.state.lock().awaited, (self.0, self.1));
+        awaited.swap_remove(awaited.iter().rposition(|it| *it == own).expect("it is listed"));
     }
 }
 
@@ -106,13 +114,17 @@ impl Pause {
         drops_pages: bool,
         send: impl FnOnce() -> T,
     ) -> T {
-        let _awaited = Awaited::new(node);
+        let _awaited = Awaited::by(node, !drops_pages);
         let _rest = (drops_pages && IS_WORKING.get()).then(|| self.rest());
         send()
     }
 
     pub fn awaited_nodes(&self) -> Vec<NodeId> {
-        self.state.lock().awaited.clone()
+        self.state.lock().awaited.iter().map(|(node, _)| *node).collect()
+    }
+
+    pub fn does_work_await(&self, node: NodeId) -> bool {
+        self.state.lock().awaited.contains(&(node, true))
     }
 
     pub fn has_work(&self) -> bool {

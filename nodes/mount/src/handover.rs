@@ -5,6 +5,7 @@
 //! the heir builds its state from an [`Estate`]. Nothing is final until the heir takes [custody](baton_fuse::Custody).
 //! To the shards that is a broken link, and to the kernel a moment's freeze. `journal/replacing-a-mount.md` has the reasons.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -22,8 +23,10 @@ use crate::{Mount, Options};
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A pause lets all callers go on once after this, and then after twice as long each time.
 const FIRST_ROUND: Duration = Duration::from_millis(10);
-const ROUNDS: u32 = 8;
-const PAUSES: usize = 6;
+/// Of each pause. The later ones are for a slow machine, or a buffer that takes long to store.
+const ROUNDS: [u32; 4] = [8, 9, 10, 11];
+/// Work that outlasts the client's by this much may be waiting for a page that a resting fetch has locked.
+const WORK_TAKES: Duration = Duration::from_millis(20);
 /// The mount runs freely for so long after a pause in which it has not come to rest.
 const BETWEEN_PAUSES: Duration = Duration::from_secs(2);
 
@@ -53,9 +56,9 @@ impl Holder {
         is_wanted: impl Fn() -> bool,
         mut offer: impl FnMut(&[u8], &[BorrowedFd], Tick) -> T,
     ) -> io::Result<T> {
-        for _ in 0..PAUSES {
+        for rounds in ROUNDS {
             PAUSE.set(true);
-            let offered = self.pause(&is_wanted, &mut offer);
+            let offered = self.pause(rounds, &is_wanted, &mut offer);
             PAUSE.set(false);
             self.file_system.unpark_all();
             match offered? {
@@ -70,21 +73,29 @@ impl Holder {
 
     fn pause<T>(
         &self,
+        rounds: u32,
         is_wanted: impl Fn() -> bool,
         mut offer: impl FnMut(&[u8], &[BorrowedFd], Tick) -> T,
     ) -> io::Result<Option<T>> {
         let Holder { session, file_system } = self;
-        for round in 0..ROUNDS {
-            let end = Instant::now() + FIRST_ROUND * (1 << round);
+        // A shard may be waiting for us, and we for a parked caller.
+        let longest = file_system.leases.write / 4;
+        for round in 0..rounds {
+            let mut busy_at = Instant::now();
+            let end = busy_at + longest.min(FIRST_ROUND * (1 << round));
             loop {
                 let began = Instant::now();
                 if session.has_ended() || !is_wanted() {
                     return Err(io::Error::other("the mount or its heir has ended"));
-                } else if file_system.come_to_rest()
-                    && let Some(outcome) = file_system.bequeath(session, &mut offer)?
-                {
+                } else if !file_system.come_to_rest() {
+                    busy_at = began;
+                } else if let Some(outcome) = file_system.bequeath(session, &mut offer)? {
                     return Ok(Some(outcome));
-                } else if end <= began {
+                } else if busy_at + WORK_TAKES <= began {
+                    file_system.files.end_rests();
+                    busy_at = began;
+                }
+                if end <= began {
                     break;
                 }
                 file_system.unpark_lock_holders();
@@ -95,7 +106,7 @@ impl Holder {
                 round,
                 client = file_system.come_to_rest(),
                 work = PAUSE.has_work(),
-                awaited = ?PAUSE.awaited_nodes(),
+                awaited = ?BTreeSet::from_iter(PAUSE.awaited_nodes().iter().map(|it| (it.0, PAUSE.does_work_await(*it)))),
                 "not yet at rest"
             );
             file_system.unpark_all();

@@ -225,8 +225,7 @@ def replacement_gets_no_port_or_cache(c):
     os.close(busy)
 
 
-@case(*ONE_SERVER, bug="R1660")
-def database_in_wal_mode_goes_wrong_across_a_replacement(c):
+def database_in_wal_mode(c):
     connect = lambda: sqlite3.connect(c.a + "/db", timeout=60, isolation_level=None)
     old = connect()
     old.executescript("pragma journal_mode=wal; pragma synchronous=off; create table frames(n)"), replace(c)
@@ -236,6 +235,16 @@ def database_in_wal_mode_goes_wrong_across_a_replacement(c):
         if (seen := reader.execute("select count(*), max(n) + 1 from frames").fetchone()) != (count, count):
             return f"after {count} commits, the other connection has seen {seen}"
     return old.execute("pragma integrity_check").fetchall() != [("ok",)] and "the database is damaged"
+
+
+@case(*ONE_SERVER, bug="R1660")
+def database_in_wal_mode_goes_wrong_across_a_replacement(c):
+    return database_in_wal_mode(c)
+
+
+@case(*ONE_SERVER, bug="R1660", kernel="6.12")
+def database_in_wal_mode_goes_wrong_across_a_replacement_on_an_old_kernel(c):
+    return database_in_wal_mode(c)
 
 
 @case(*ONE_SERVER, bug="R1660")

@@ -1,15 +1,20 @@
 //! The open files of a mount that is handed over. None has a lent page, so no originals are passed on.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use baton_client::Handle;
 use baton_fuse::{HandleId, NodeId, PAUSE};
 use baton_kernel_cache::Standing;
 use baton_protocol::{Id, Tick};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::Files;
 use super::open_file::Creation;
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct FileEstate {
@@ -28,12 +33,13 @@ pub struct FileEstate {
 
 impl Files {
     /// For a fetch that is about to borrow pages. Drops know of it, and go around it, so the loan can end
-    /// meanwhile. An heir begins it again.
-    pub(super) async fn rest_during_a_pause(&self) {
-        let is_over = self.rest_is_over.notified();
-        if PAUSE.is_on() {
+    /// meanwhile. An heir begins it again. But a notice of a new size cannot go around it.
+    pub(super) async fn rest_during_a_pause(&self, node: NodeId) {
+        let mut is_over = pin!(self.rest_is_over.notified());
+        if PAUSE.is_on() && self.borrows_pages(node) {
             let _rest = PAUSE.rest();
-            is_over.await;
+            while timeout(LOOK_EVERY, &mut is_over).await.is_err() && !PAUSE.does_work_await(node) {
+            }
         }
     }
 

@@ -73,10 +73,10 @@ impl Files {
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone(), thread), false);
         let keep_originals = self.mappings.begin_fetch(node, asked.clone()).await;
+        self.rest_during_a_pause(node).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
             if self.borrows_pages(node) {
-                self.rest_during_a_pause().await;
                 tokio::select! {
                     biased;
                     lent = self.client.prepare_to_map(open.file.id()) => lent?,

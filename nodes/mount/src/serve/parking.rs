@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_client::Generation;
-use baton_fuse::{NodeId, Operation, PAUSE, Reply, Request};
+use baton_fuse::{NodeId, Operation, PAUSE, RENAME_LOCK, Reply, Request};
 use baton_kernel_cache::duties::{Driver, Position};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -65,6 +65,9 @@ impl FileSystem {
         let (node, thread) = (request.node, request.caller.thread);
         match request.operation {
             Open { .. } | OpenDir | SetLock { .. } | TestLock(_) | Interrupt(_) | StatFs => false,
+            Rename { .. } | Lookup { .. } | GetAttr { .. } | GetXattr { .. } if of(RENAME_LOCK) => {
+                true
+            }
             Rename { to_dir: other, .. }
             | Link { target: other, .. }
             | CopyRange { target: other, .. } => of(node) || of(other),
