@@ -3,6 +3,7 @@ import ctypes, mmap, os, random, select, signal, time
 from harness import background, busy_core, case, child, demote, error_of, get, libc, put, timed
 from helpers.constants import PAGE
 from helpers.files import mapped, send
+from helpers.processes import is_stopped, wait_until
 from helpers.stores import commits, within
 
 
@@ -164,6 +165,7 @@ def frozen_writer_that_a_mapping_has_passed_carries_on_at_the_true_end(c):
     put(c.a + "/f", b"0" * PAGE)
     os.write(log := os.open(c.a + "/f", os.O_WRONLY | os.O_APPEND), b"a"), os.fsync(log)
     c.signal("mount-0", signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(c.pid("mount-0")))
     appending, (heard, tell) = background(os.write, log, b"c"), os.pipe()
 
     def store_and_append():

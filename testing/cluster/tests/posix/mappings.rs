@@ -197,8 +197,9 @@ fn no_page_is_fetched_beside_a_silent_writer_and_stores_are_ordered_once_that_ha
     let lease = Duration::from_secs(1);
     let farm = Farm::on(Cluster::builder().leases(lease, lease * 600).start());
     let [theirs, ours] = shared(&farm, PAGE);
-    theirs.write_all_at(b"buffered", 100).unwrap();
-    let mapping = Mapping::of(&ours, PAGE);
+    // A write could have been committed by the pause, and a writer with nothing to lose is passed.
+    let (mapping, their_mapping) = (Mapping::of(&ours, PAGE), Mapping::of(&theirs, PAGE));
+    their_mapping.store(100, b'b');
     farm.cluster.pause("mount-0");
     let loaded = std::thread::scope(|scope| {
         let load = scope.spawn(|| mapping.load(100));
