@@ -6,6 +6,7 @@ At 87fee72d, with two billion files, the night finishes with no wrong answer, bu
 1. No build without witnesses, and none with keepers, had run with 4,300 clients and 24 servers. What do tasks wait for there, which machines are full, and why are the last ones last?
    One machine is full at [a seventh of the steady rate](full-size.md), so it cannot say.
 2. Does each large change to overload, reads and keepers show at that size? The first run's collapse needs all 4,300 clients.
+3. With leases that lapse between bursts, stripes and [slow servers](slow-machines.md) heeded, does the night meet its targets at that size, also through cuts of power? Six servers showed each part, but not the whole.
 
 A dozen small machines first rehearsed the steps that reach the machines. [Cuts of power](power-cuts.md) had a small cluster of their own.
 
