@@ -248,6 +248,6 @@ fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
             "stalled importer: {before} messages a second before, {calm} after, {busiest} and {most_redirects:?} redirects at most, {queued} queued, {bundles} bundles"
         );
         assert!(busiest < calm * 11 / 10 && queued < 3 * its_clients && bundles < 20);
-        assert!(calm < before * 5 / 4 && most_redirects.get() < 40 * its_clients);
+        assert!(calm < before * 6 / 5 && most_redirects.get() < 30 * its_clients);
     });
 }
