@@ -6,7 +6,7 @@ use baton_protocol::{AttrChange, Error, Flush, Id, Kind, Level, Op, Outcome, Rel
 
 use super::{Handler, Response};
 use crate::events::{self, dentry};
-use crate::namespace::Plan;
+use crate::namespace::{Change, Plan};
 use crate::state::{Edit, EventEdit, Lsn, Step};
 use crate::waiting::{Admitted, Halt};
 
@@ -18,17 +18,23 @@ impl Handler<'_> {
         Some(self.clients.sessions.actor(self.cx, (credential, session), admitted.author.user))
     }
 
-    /// Whether the request ends a right to write, in a volume that is being recorded.
-    pub(super) fn ends_a_grant(&self, admitted: &Admitted) -> bool {
+    /// The event of a change that ends a right to write, in a volume that is being recorded.
+    pub(super) fn end_of_writing(&self, admitted: &Admitted, change: &Change) -> Option<Action> {
         let own = &self.cx.state.own;
-        let (Op::Release { id, release, .. } | Op::Flush(Flush { id, then: Some(release), .. })) =
-            admitted.request.op
+        let (Op::Release { id: file, release, .. }
+        | Op::Flush(Flush { id: file, then: Some(release), .. })) = admitted.request.op
         else {
-            return false;
+            return None;
         };
-        release != Release::Buffer
-            && own.events.recorded(id).is_some()
-            && own.holds.get(&(id, admitted.session)).is_some_and(|it| it.grant.is_some())
+        own.events.recorded(file).filter(|_| release != Release::Buffer)?;
+        own.holds.get(&(file, admitted.session))?.grant?;
+        // A mount of wire 19 does not say that it was cut short, but its mark may.
+        let has_lost = change.edits.iter().any(|it| matches!(it, Edit::MarkedLoss { .. }));
+        Some(if admitted.author.is_cut_short || has_lost {
+            Action::Abandon { file }
+        } else {
+            Action::Write { file }
+        })
     }
 
     pub(super) fn plan_event(&self, admitted: &Admitted, plan: &mut Plan) {
@@ -47,7 +53,7 @@ impl Handler<'_> {
         &mut self,
         admitted: &Admitted,
         outcome: &Outcome,
-        ends_a_grant: bool,
+        end_of_writing: Option<Action>,
     ) {
         let Some(actor) = self.actor(admitted) else { return };
         let (op, own) = (&admitted.request.op, &self.cx.state.own);
@@ -76,13 +82,7 @@ impl Handler<'_> {
             (&Op::SetAttr { change: AttrChange { size: Some(size), .. }, .. }, _) => {
                 actions.push(Action::Truncate { file: id, size });
             }
-            _ if !ends_a_grant => {}
-            _ if admitted.author.is_cut_short
-                || own.losses.contains_key(&(id, admitted.session)) =>
-            {
-                actions.push(Action::Abandon { file: id });
-            }
-            _ => actions.push(Action::Write { file: id }),
+            _ => actions.extend(end_of_writing),
         }
         actions.into_iter().for_each(|action| events::add(self.cx, id, actor.clone(), action));
     }

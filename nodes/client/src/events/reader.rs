@@ -34,6 +34,8 @@ pub struct Reader {
     shards: usize,
     whole_since: Timestamp,
     dirs: DirNames,
+    /// Some of the verbs are of events that do not name their files.
+    names_files: bool,
     /// As far as the first pass has come, and the second.
     surveyed: FileNames,
     files: FileNames,
@@ -94,6 +96,8 @@ impl Streams {
             Start::After(_) => return Err(EventError::OtherRecording),
         }
         let (dirs, surveyed, files, round) = Default::default();
+        let names_files =
+            [Verb::Write, Verb::Abandon, Verb::Truncate].iter().any(|it| verbs.contains(it));
         let (streams, shards) = (self.clone(), summaries.len());
         let reader = Reader {
             streams,
@@ -103,6 +107,7 @@ impl Streams {
             shards,
             whole_since,
             dirs,
+            names_files,
             surveyed,
             files,
             round,
@@ -148,7 +153,9 @@ impl Reader {
             let report = self.report(&event, naming);
             for renaming in renamings(&event.action) {
                 self.dirs.follow(renaming);
-                self.files.follow(renaming);
+                if self.names_files {
+                    self.files.follow(renaming);
+                }
             }
             if report.is_some() {
                 return Ok(report);
@@ -213,7 +220,7 @@ impl Reader {
         {
             let is_wanted = self.verbs.contains(&verb_of(&action));
             survey.note((place, &action), is_wanted, &self.surveyed, &mut self.dirs);
-            renamings(&action).for_each(|it| self.surveyed.follow(it));
+            renamings(&action).filter(|_| self.names_files).for_each(|it| self.surveyed.follow(it));
             place += 1;
         }
         let ends = Vec::from_iter(merge.positions());
