@@ -68,3 +68,9 @@ A task has 12 events, whose cost is lost in the noise. An import has two for eac
 | `fsck` | 0.6 | 3.0 |
 
 The reader took at most 141 MB. Decompressing is 2% of its time, and the rest is spread over decoding, allocation and maps, on one thread. A narrow question still decodes all of the volume's events in its time, twice. A filter of directories in each segment would be the next step.
+
+## A writer whose right lapses (W1942)
+
+A silent writer that has marked nothing loses its grant when another mount wants pages, and lives on. That was an `abandon`, and its later close was no `write`, since only the end of a grant made one.
+The hold now remembers the lapse, and the client tells of a stop or an expiry with a writer open even if it has no grant. The first try forgot the lapse at the release of the buffer, which a woken writer sends first.
+The lapse is not logged, so after a move or a takeover only the `abandon` shows. A flag in `Author` would survive those, but would cost a message at each close in every volume. Sparing such writers in recorded volumes would bring H25's wait back.

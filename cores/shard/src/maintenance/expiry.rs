@@ -105,7 +105,9 @@ pub fn end_idle_grant(
     {
         let (mut draft, heard, credential) = (Draft::of(cx, cache), hold.heard, hold.credential);
         draft.end(Cap::Inode(id));
-        draft.set_hold(id, writer, hold.clone().released(Release::Write));
+        let mut rest = hold.clone().released(Release::Write);
+        rest.iter_mut().for_each(|it| it.has_lapsed = true);
+        draft.set_hold(id, writer, rest);
         clients.commit(cx, draft.seal(cx)?, writer, |_| None)?;
         report_abandoned(cx, clients, id, (credential, writer));
         // That edit is no renewal.

@@ -27,7 +27,8 @@ impl Handler<'_> {
             return None;
         };
         own.events.recorded(file).filter(|_| release != Release::Buffer)?;
-        own.holds.get(&(file, admitted.session))?.grant?;
+        let hold = own.holds.get(&(file, admitted.session));
+        hold.filter(|it| it.grant.is_some() || it.has_lapsed && !it.is_evicted)?;
         // A mount of wire 19 does not say that it was cut short, but its mark may.
         let has_lost = change.edits.iter().any(|it| matches!(it, Edit::MarkedLoss { .. }));
         Some(if admitted.author.is_cut_short || has_lost {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_client::events::{EventError, Verb};
 use baton_client::{Access, RenameMode};
 use baton_protocol::events::SegmentId;
-use baton_protocol::{Id, Kind, ShardId};
+use baton_protocol::{Id, Kind, Machine, ShardId};
 use baton_shard::Limits;
 use baton_sim::campaign::Campaign;
 use baton_sim::history::Victim;
@@ -153,6 +153,40 @@ mod defences {
             stage.operator.create(sub, &name("f"), Kind::File).await.unwrap();
             let all = news(&mut Follower::new(chronicle.streams, Vec::new())).await.unwrap();
             assert_eq!(all[2..], ["Rename incoming", "Create incoming/sub/f"]);
+        });
+    }
+}
+
+/// W1942. It may close the file before it hears of the lapse, or after.
+#[test]
+fn a_frame_is_finished_by_a_writer_whose_right_to_write_lapsed_while_it_was_silent() {
+    for (has_heard, is_stopped) in [(false, false), (true, false), (false, true), (true, true)] {
+        tell_on(&[Log::Keepers], Settings { mounts: 1.0, ..settings() }, async move |stage| {
+            let chronicle = Chronicle::found(&stage.cluster).await;
+            let [writer, mapper] = [1, 2].map(|machine| {
+                stage.cluster.client_with(0, |it| it.machine = Some(Machine(machine)))
+            });
+            let id = writer.create(chronicle.volume, &name("f"), Kind::File).await.unwrap().id;
+            let frame = writer.open(id, Access::Write);
+            frame.write(0..4).await.and(frame.sync().await).unwrap();
+            let paused = stage.cluster.pause_client(&writer);
+            let mapped = mapper.open(id, Access::Write);
+            mapper.client.prepare_to_map(id).await.unwrap();
+            drop(mapped);
+            mapper.client.shutdown().await.unwrap();
+            let mut follower = Follower::new(chronicle.streams, Vec::new());
+            assert_eq!(news(&mut follower).await.unwrap()[..2], ["Create f", "Abandon f"]);
+            paused.heal();
+            if has_heard {
+                sleep(WRITE_LEASE / 2).await;
+            }
+            if is_stopped {
+                let _ = writer.client.shutdown().await;
+            }
+            drop(frame);
+            sleep(READ_LEASE).await;
+            let is_finished = news(&mut follower).await.unwrap().contains(&"Write f".to_owned());
+            assert_eq!(is_finished, !is_stopped, "heard: {has_heard}");
         });
     }
 }
