@@ -4,20 +4,11 @@
 //! the time that its machine wants it really gets. That only steers work to the others, and decides no answer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use baton_failover::Input;
-use baton_net::clock;
 use baton_protocol::{ShardId, Tick};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 
-use crate::news::News;
-use crate::node::Node;
-use crate::peers::{Gossip, Peers};
-
-const EVERY: Duration = Duration::from_secs(1);
 /// What is left of the earlier seconds after each new one. A host stays busy for tens of seconds.
 const MEMORY: f64 = 0.85;
 /// A server's first seconds say too little.
@@ -58,13 +49,13 @@ impl Speeds {
 
 /// The time of all processors, in the kernel's ticks.
 #[derive(Clone, Copy, Default)]
-struct Times {
+pub struct Times {
     worked: f64,
     stolen: f64,
 }
 
 impl Times {
-    fn parse(stat: &str) -> Option<Times> {
+    pub fn parse(stat: &str) -> Option<Times> {
         let ticks = stat.lines().next()?.split_whitespace().skip(1).map(|it| it.parse().ok());
         let ticks: Vec<f64> = ticks.collect::<Option<_>>()?;
         let &[user, nice, system, _, _, irq, softirq, stolen] = ticks.first_chunk()?;
@@ -73,7 +64,7 @@ impl Times {
 }
 
 #[derive(Default)]
-struct Gauge {
+pub struct Gauge {
     last: Option<Times>,
     /// Each second counts for less as it ages.
     lately: Times,
@@ -82,7 +73,7 @@ struct Gauge {
 
 impl Gauge {
     /// Returns the speed in percent, once it is known.
-    fn read(&mut self, total: Times) -> Option<u8> {
+    pub fn read(&mut self, total: Times) -> Option<u8> {
         let last = self.last.replace(total)?;
         let worked = self.lately.worked * MEMORY + (total.worked - last.worked).max(0.0);
         let stolen = self.lately.stolen * MEMORY + (total.stolen - last.stolen).max(0.0);
@@ -90,29 +81,6 @@ impl Gauge {
         // On an idle machine, a few ticks either way mean nothing.
         let percent = 100.0 * (worked + 50.0) / (worked + 50.0 + stolen);
         (self.seconds > UNTOLD_SECONDS).then_some(percent.round() as u8)
-    }
-}
-
-pub async fn run(node: Arc<Node>, peers: Arc<Peers>, monitor: mpsc::Sender<News>) {
-    let (from, mut gauge, mut was_slow) = (node.me.shard, Gauge::default(), false);
-    loop {
-        tokio::time::sleep(EVERY).await;
-        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let percent = Times::parse(&stat).and_then(|total| gauge.read(total));
-        if let Some(percent) = percent {
-            node.speeds.hear(clock::tick(), from, percent);
-            peers.tell_all(&Gossip::Speed { from, percent });
-        }
-        let slow = node.speeds.slow(clock::tick());
-        match (std::mem::replace(&mut was_slow, slow.contains(&from)), was_slow) {
-            (false, true) => tracing::warn!(
-                percent,
-                "this machine gets little of the processor time that it wants, so work will go to others"
-            ),
-            (true, false) => tracing::info!(percent, "this machine is no longer slow"),
-            _ => {}
-        }
-        drop(monitor.try_send(News::Input(Input::Slow(slow))));
     }
 }
 

@@ -6,7 +6,7 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "process", "memory", "greetings", "overload", "clocks", "store", "objects",
+        "process", "memory", "greetings", "overload", "speed", "clocks", "store", "objects",
         // The file system's own objects, and whether this store is the right one.
         "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
         "guard", "keeper_links", "revocations", "high_water", "namesakes", "adoption", "upgrade",
@@ -14,7 +14,7 @@ fn imports_run_one_way() {
         // What shards need.
         "node", "news", "peers", "reach", "history", "room", "host",
         // Upkeep and membership.
-        "patrol", "keeper_watch", "sweep", "settlement", "balance", "gossip", "failover",
+        "patrol", "keeper_watch", "speed_watch", "sweep", "settlement", "balance", "gossip", "failover",
         "parts", "acceptor", "gateway", "keeper", "pinned",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);

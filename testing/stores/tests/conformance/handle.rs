@@ -1,10 +1,25 @@
 //! Shorthand for the store's operations.
 
+use std::ffi::{c_int, c_void};
 use std::sync::Arc;
 
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply, Version};
 use bytes::Bytes;
 use futures::TryStreamExt;
+
+/// The tests' harness returns from `main`, where a program would call [`baton_store::exit`]. Handlers run in reverse
+/// order, so this one comes before the destructors of all that librados has made so far.
+#[expect(unsafe_code, reason = "nothing safe runs at exit")]
+fn spare_the_globals_of_librados() {
+    extern "C" fn leave(status: c_int, _: *mut c_void) {
+        baton_store::exit(status as u8)
+    }
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    // SAFETY: the handler has the signature that glibc asks for, and ignores its argument.
+    assert_eq!(unsafe { on_exit(leave, std::ptr::null_mut()) }, 0);
+}
 
 #[derive(Clone)]
 pub struct Handle {
@@ -14,7 +29,9 @@ pub struct Handle {
 
 impl Handle {
     pub async fn create(url: &str) -> Self {
-        Self { store: baton_store::create(url).await.unwrap(), url: url.to_owned() }
+        let store = baton_store::create(url).await.unwrap();
+        spare_the_globals_of_librados();
+        Self { store, url: url.to_owned() }
     }
 
     pub async fn put(
