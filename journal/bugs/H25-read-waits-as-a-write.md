@@ -53,6 +53,8 @@ Two things relied on the right to buffer without a mark, and each would have bec
 - **A write at the file's end stands for an append** while nobody else can write. One that was on its way through would have been sent again under the new grant, over the other mount's bytes. A batch now carries its tenure, and the mount places the write anew.
 - **A long append, a punch and a write by io_uring keep others out** for several steps. They now first ask for the right `to_keep`, which costs one commit in each tenure.
 
+A real run with 25 freezes found a third (P1921). A refused flush asked for four times its grant, as it must when others have lengthened the file. After some fifteen lapses that was the largest, and the next gave `EIO`. The first refusal now asks only for what the flush needs.
+
 Whether a grant may lapse is not logged, so after a takeover or a move it may not. That needed no new stored field, and errs towards the wait.
 
 | Option | Why not |

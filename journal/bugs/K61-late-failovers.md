@@ -52,3 +52,6 @@ The test is `servers_that_are_all_short_of_processors_do_not_take_shards_in_circ
 One that ran for 10 ms in each 0.7 s sent its heartbeats and kept its shard. Calls went on, but a rename took 7.9 s.
 We had a server resign after three stalls of 0.4 s on end, if most others were steady. That worked in the core's test. On an overloaded machine, though, servers that were all starved resigned to each other, and in two runs of 20 a new cluster's shards were not home within 30 s.
 It was removed. `a_server_that_hardly_runs_loses_its_shard` is expected to fail.
+
+## U23, looked for again
+7,200 new seeds, of the default runs and of `--strained`, `--squashed`, `--slow-store`, `--keepers` and `--gateways`, had no late call. The earlier campaigns that met any were many times larger, so that proves little, and U23 stays listed.

@@ -43,3 +43,4 @@ A logged flag would have covered those cases too, but they take a third fault, a
 
 It costs a link to each shard for each client with an overdue hold, while the outage lasts. A mount has those from its start.
 The story that was expected to fail now passes, also if the writer dies before the move. The story of the live writer runs with clients of both wires.
+`nor_does_one_of_an_older_release` is the old story with a client of wire 19, and is expected to fail.

@@ -72,6 +72,7 @@ pub(super) struct Batch {
     pub size_at_least: u64,
     /// Its write is right only within this.
     pub tenure: Option<super::Tenure>,
+    pub was_past_its_grant: bool,
     pub marks: Marks,
     /// Its blocks that the store does not have yet, in ascending order.
     pub uploads: Vec<Upload>,
@@ -224,6 +225,7 @@ impl Batch {
             mends: standing == Standing::WrittenThrough,
             size_at_least: 0,
             tenure: None,
+            was_past_its_grant: false,
             marks,
             uploads: Vec::new(),
             is_all_sent: false,
@@ -232,6 +234,11 @@ impl Batch {
             cost: BATCH_COST,
             sealed: None,
         }
+    }
+
+    /// Notes such a refusal.
+    pub fn is_first_past_its_grant(&mut self) -> bool {
+        !std::mem::replace(&mut self.was_past_its_grant, true)
     }
 
     pub fn is_accepted(&self) -> bool {

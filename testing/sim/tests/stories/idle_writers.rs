@@ -60,6 +60,27 @@ fn pages_are_lent_past_a_silent_writer_that_has_marked_nothing_and_it_carries_on
 }
 
 #[test]
+fn a_flush_that_meets_a_lapse_is_made_however_often_that_happens() {
+    tell_once(0, mounts(), async |stage| {
+        let (writer, file) = idle_writer(&stage).await;
+        stage.blame(&writer);
+        for _ in 0..24 {
+            sleep(3 * READ_LEASE).await;
+            file.append(1).await.and(file.sync().await).unwrap();
+            let gate = Gate::default();
+            let _cut_off = Rule::hold(&gate, sent_by(&writer, None, anything));
+            let _unbuffered = file.file.unbuffered();
+            let others = async {
+                assert!(is_lent_within(&stage, ONE_LEASE).await);
+                sleep(READ_LEASE).await;
+                gate.open();
+            };
+            futures::join!(file.append(1), others).0.unwrap();
+        }
+    });
+}
+
+#[test]
 fn but_not_past_one_with_a_write_in_its_buffer_or_with_pages() {
     for has_pages in [false, true] {
         tell_with(mounts(), async move |stage| {

@@ -488,6 +488,28 @@ fn a_dead_writer_whose_file_has_moved_keeps_nobody_waiting_while_its_old_shard_i
     }
 }
 
+#[test]
+fn nor_does_one_of_an_older_release() {
+    let is_published = tell_once(0, Settings { wire: 19, ..Settings::default() }, async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..4).await.and(file.sync().await).unwrap();
+        let outage = lose_the_exporter(&stage).await;
+        stage.cluster.kill_client(&writer);
+        let (rival, file) = stage.writer();
+        let published = rival.spawn(async move |_| file.write(0..4).await.and(file.sync().await));
+        let mut published = std::pin::pin!(published);
+        let is_published = within(3 * WRITE_LEASE, &mut published).await.is_some();
+        outage.heal();
+        if !is_published {
+            published.await.unwrap().unwrap();
+        }
+        is_published
+    });
+    baton_known_bugs::expect_failure("L60", "the next writer is still waiting", || {
+        assert!(is_published, "the next writer is still waiting");
+    });
+}
+
 /// `B` starts afresh, and hears only from the root's shard. So it sends the writer there for all of the shot.
 #[test]
 fn a_writer_keeps_its_writes_if_a_wrong_hint_sends_its_renewals_to_a_shard_that_is_away() {
