@@ -67,7 +67,7 @@ impl Holder {
             }
         }
         Err(io::Error::other(
-            "it has calls or writes that the cluster does not answer; see `baton status`",
+            "it has calls or writes that still wait for a server, the store or another client",
         ))
     }
 

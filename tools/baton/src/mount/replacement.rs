@@ -121,7 +121,8 @@ fn receive<T: serde::de::DeserializeOwned>(stream: &UnixStream) -> Result<(T, Ve
     let read = || {
         recvmsg(stream, &mut [IoSliceMut::new(&mut version)], &mut control, RecvFlags::CMSG_CLOEXEC)
     };
-    let received = rustix::io::retry_on_intr(read).context("it does not answer")?;
+    let received =
+        rustix::io::retry_on_intr(read).context("it does not answer, or has just been replaced")?;
     ensure!(received.bytes == version.len(), "it has ended, or has just been replaced");
     ensure!(
         !received.flags.contains(ReturnFlags::CTRUNC),
