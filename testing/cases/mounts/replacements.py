@@ -275,11 +275,15 @@ def loss_of_the_old_process_cannot_be_listed_or_accepted(c):
     put(c.a + "/log", bytes(PAGE))
     pages = mmap.mmap(os.open(c.a + "/log", os.O_RDWR), PAGE)
     replace(c), lose_a_store(c, pages, "new"), replace(c, "newer")
-    listed = lambda: subprocess.run([BATON, "losses", c.a], capture_output=True).stdout
-    if run("sync", "-f", c.a) == 0 or not wait_until(lambda: f"{c.a}/log".encode() in listed()):
+    if f"{c.a}/log".encode() not in subprocess.check_output([BATON, "losses", c.a]) or run("sync", "-f", c.a) == 0:
         return "a sync or `baton losses` misses what the old process has lost"
     if run(BATON, "losses", c.a, "--acknowledge") or run("sync", "-f", c.a):
         return "a loss of the old process still fails syncs after it has been acknowledged"
+
+
+@case(*ONE_SERVER, bug="P1962")
+def losses_cannot_be_listed_just_after_a_replacement(c):
+    return not all(replace(c, f"new-{n % 2}") and run(BATON, "losses", c.a) == 0 for n in range(10)) and "`baton losses` has failed"
 
 
 @case(*ONE_SERVER, small="1G", bug="R1660")

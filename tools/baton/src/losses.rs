@@ -330,10 +330,11 @@ fn is_trusted(stream: &UnixStream, mount: &Mount) -> bool {
 pub fn answer_for(mountpoint: &Path, volume: &str, client: Client, locks: AllLostLocks) {
     let Some(mount) = mounts::at(mountpoint) else { return };
     let top = Path::new("/").join(volume);
+    let mut name = socket_of(&mount);
+    let mut at_once = UnixListener::bind(&name).ok();
     tokio::spawn(async move {
-        let mut name = socket_of(&mount);
         let listener = loop {
-            match UnixListener::bind(&name) {
+            match at_once.take().map_or_else(|| UnixListener::bind(&name), Ok) {
                 Ok(listener) => break listener,
                 // The last mount that had this device may still be flushing.
                 Err(_) if connect_at(&name, &mount).await.is_some() => sleep(PAUSE).await,

@@ -3,7 +3,7 @@
 //! 1. The holder sends its [`VERSION`] and a [`Greeting`], with the connection's descriptors.
 //! 2. The heir checks that it would show the same, starts its side processes, and says that it is ready.
 //! 3. The holder comes to rest, and sends its estate or the reason why it cannot.
-//! 4. The heir takes over, tells its service manager, and hangs up. The holder then ends.
+//! 4. The heir takes over, tells its service manager, and hangs up. The holder then ends, and the heir says that it has mounted.
 //!
 //! The holder speaks first, since only the later release can know both versions.
 
@@ -26,10 +26,12 @@ use baton_net::clock::tick as now;
 use baton_net::security::{Serials, SessionSecret};
 use baton_protocol::{Id, Machine, SessionId, Tick, codec};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
+use rustix::process::{PidfdFlags, pidfd_open};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use tokio::net::UnixListener;
@@ -44,6 +46,7 @@ const DESCRIPTORS_MAX: usize = 16;
 const HOLDERS_PATIENCE: Duration = Duration::from_secs(20);
 /// The holder may be busy with another heir first.
 const HEIRS_PATIENCE: Duration = Duration::from_secs(100);
+const ENDING_TAKES: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -146,11 +149,10 @@ fn receive<T: serde::de::DeserializeOwned>(stream: &UnixStream) -> Result<(T, Ve
 }
 
 /// Returns whether the other side has said something or has gone by then.
-fn is_heard_within(stream: &UnixStream, time: Duration) -> bool {
+fn is_heard_within(other: &impl AsFd, time: Duration) -> bool {
     let until = now() + time;
-    let wait = || {
-        poll(&mut [PollFd::new(stream, PollFlags::IN)], (until - now()).try_into().ok().as_ref())
-    };
+    let wait =
+        || poll(&mut [PollFd::new(other, PollFlags::IN)], (until - now()).try_into().ok().as_ref());
     rustix::io::retry_on_intr(wait) != Ok(0)
 }
 
@@ -190,6 +192,7 @@ pub fn take_over(
         stream.set_read_timeout(Some(HEIRS_PATIENCE))?;
         let (greeting, descriptors): (Greeting, _) = receive(&stream)?;
         identity.check(&greeting.identity)?;
+        let holder = pidfd_open(socket_peercred(&stream)?.pid, PidfdFlags::empty())?;
         let has_its_credential = match (host.dialer().credential(), greeting.credential) {
             (Some(ours), Some(theirs)) => ours.follow(theirs),
             (ours, theirs) => ours.is_none() && theirs.is_none(),
@@ -203,6 +206,9 @@ pub fn take_over(
         let last_chance = || candidacy.0.store(false, SeqCst);
         let mount = heir.take_over(host, (estate, descriptors), last_chance)?;
         background::announce_main_process();
+        drop(stream);
+        // Its end frees the name at which `baton losses` asks.
+        is_heard_within(&holder, ENDING_TAKES);
         anyhow::Ok(mount)
     };
     take_over().with_context(|| refusal(running))
