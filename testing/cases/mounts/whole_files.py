@@ -3,7 +3,7 @@ import os, signal
 from harness import case, error_of, get, put, run, sql
 from helpers.commands import must
 from helpers.locks import Worker, kill_and_mount_again
-from helpers.processes import wait_until
+from helpers.processes import is_stopped, wait_until
 
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 FRAME = os.urandom(100_000)
@@ -99,6 +99,7 @@ def so_it_is_if_the_write_back_was_waiting_in_the_mount(c):
     """The mount has read it, and cannot commit it."""
     def die(artist):
         c.signal("server-0", signal.SIGSTOP)
+        assert wait_until(lambda: is_stopped(c.pid("server-0")))
         artist.does("syncer = child(stored.flush)")
         artist.does("assert wait_until(lambda: 'request_wait_answer' in str(get(f'/proc/{syncer}/wchan')) or 'writeback' in str(get(f'/proc/{syncer}/stack')))")
         for node in ("server-0", "mount-0"):

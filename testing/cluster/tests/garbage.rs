@@ -25,11 +25,11 @@ fn bytes_under(path: &Path) -> u64 {
     }
 }
 
-/// The size of the blocks, without the few bytes of the anchors, which are rewritten all the time.
+/// The size of the blocks, without the few bytes of the anchors and of their drafts, which come and go all the time.
 fn block_bytes(data: &Path) -> u64 {
     match fs::read_dir(data) {
         Ok(entries) => entries.flatten().map(|entry| block_bytes(&entry.path())).sum(),
-        Err(_) if data.file_name().unwrap().to_string_lossy().starts_with("anchor.") => 0,
+        Err(_) if !data.file_name().unwrap().to_string_lossy().starts_with('i') => 0,
         Err(_) => bytes_under(data),
     }
 }
