@@ -132,6 +132,8 @@ def tools_see_through_stripes(c):
     paths = sorted(it.rstrip("/").removeprefix("shot/frames") for it in told[1::2])
     if paths != ["", "/0", "/1", "/100", "/101", "/2", "/333", "/v1/logs/4"]:
         return f"the changes are {told}"
+    if not get(vault + "/mirror+").startswith(b"batonfs mirror\n\2\0"):
+        return "the mirror has a version whose readers would restore empty directories"
     must(c, "restore", vault, "/again")
     again = c.b + "/again/shot/frames"
     if picture(again) != picture(a) or os.stat(again).st_mtime_ns != os.stat(a).st_mtime_ns:

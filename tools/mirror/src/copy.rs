@@ -40,6 +40,7 @@ pub struct Filled {
     pub updates: Updates,
     /// The files of which the source could not give some bytes. It cannot either once the snapshot has been deleted.
     pub unread: BTreeSet<Id>,
+    pub has_stripes: bool,
 }
 
 struct Copied {
@@ -86,6 +87,8 @@ impl Copier {
             }
             bytes += portion.bytes();
             self.progress.inodes.fetch_add(portion.inodes, Relaxed);
+            filled.has_stripes |=
+                matches!(portion.start, Position::Directory { home } if home.is_striped());
             filled.updates.puts.extend(portion.updates.puts);
             filled.updates.cleared.extend(portion.updates.cleared);
             if let Some(window) = portion.window {

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 pub const HEAD: &str = "mirror";
 const MAGIC: &[u8] = b"batonfs mirror\n";
-const VERSION: u16 = 1;
+/// A mirror stays at the first until it has a striped directory, which that would take for empty.
+const FIRST_VERSION: u16 = 1;
+const VERSION: u16 = 2;
 /// No node that we write comes near it. It bounds what a forged one can take.
 const NODE_BYTES_MAX: usize = 256 << 20;
 
@@ -39,6 +41,9 @@ pub struct Head {
     pub runner: Option<u64>,
     /// To be deleted, in this order.
     pub garbage: Vec<Garbage>,
+    /// It is stored as the version.
+    #[serde(skip)]
+    pub has_stripes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,7 +207,8 @@ pub struct Origin {
 
 impl Head {
     pub fn seal(&self) -> Bytes {
-        let mut object = encode_onto(self, [MAGIC, &VERSION.to_le_bytes()].concat());
+        let version = if self.has_stripes { VERSION } else { FIRST_VERSION };
+        let mut object = encode_onto(self, [MAGIC, &version.to_le_bytes()].concat());
         object.extend(hash(&object));
         object.into()
     }
@@ -213,7 +219,10 @@ impl Head {
         let rest = covered.strip_prefix(MAGIC).filter(|_| hash(covered) == *sum);
         let (version, head) = rest.and_then(<[u8]>::split_first_chunk).with_context(damaged)?;
         match u16::from_le_bytes(*version) {
-            VERSION => decode_stored(head).with_context(|| format!("the object `{HEAD}`")),
+            version @ (FIRST_VERSION | VERSION) => {
+                let head = decode_stored(head).with_context(|| format!("the object `{HEAD}`"))?;
+                Ok(Head { has_stripes: version == VERSION, ..head })
+            }
             later => bail!(
                 "the mirror is of version {later}, and this program reads {VERSION}; run a newer release"
             ),

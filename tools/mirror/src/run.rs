@@ -158,6 +158,7 @@ impl Head {
             batch,
             runner,
             garbage,
+            has_stripes: false,
         }
     }
 }
@@ -242,7 +243,7 @@ impl Run<'_> {
         while let Some(so_far) = self.head.unfinished.clone() {
             let batch = Batch::new(vault.clone(), self.head.batch);
             self.unnamed = Some(batch.number);
-            let Filled { mut updates, unread } =
+            let Filled { mut updates, unread, has_stripes } =
                 copier.fill(&batch, so_far.root, Instant::now() + time).await?;
             if !unread.is_empty() && !self.mirror.snapshots().await?.contains(&so_far.taken) {
                 bail!(Error::Refused(Refusal::Stale));
@@ -258,6 +259,7 @@ impl Run<'_> {
             ensure!(!self.is_superseded().await?, Superseded);
             let lost = &mut self.head.unfinished.as_mut().expect("it is still being copied").lost;
             unread.into_iter().for_each(|file| lost.add(file));
+            self.head.has_stripes |= has_stripes;
             self.head.advance(root, next);
             self.swap().await?;
             self.collect().await?;

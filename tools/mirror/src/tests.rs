@@ -58,6 +58,9 @@ fn a_head_that_is_damaged_is_told_from_one_that_is_newer() {
             assert!(Head::unseal(object).unwrap_err().to_string().contains("damaged"));
         }
     }
+    let striped = Head { has_stripes: true, ..empty_head() };
+    let sealed = striped.seal();
+    assert_eq!((sealed[15], Head::unseal(&sealed).unwrap()), (2, striped));
     let mut newer = sealed[..sealed.len() - 32].to_vec();
     newer[15] += 1;
     newer.extend(crate::format::hash(&newer));
