@@ -16,6 +16,8 @@ use crate::{Move, Reason, Rules};
 /// A stripe whose move was dropped is dealt again after this long.
 const DEALING: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(600);
+/// Requests a second. A tool that looks now and then stays below it.
+const IN_USE: f64 = 1.0;
 /// Beyond so many stripes that are away, those that are idle go back sooner.
 const AWAY_MAX: usize = 2048;
 const BRIEFLY_IDLE: Duration = Duration::from_secs(20);
@@ -68,7 +70,7 @@ impl Returns {
         rules: &Rules,
     ) -> Vec<Move> {
         let last_used = |&stripe: &Id| {
-            let known = self.used.get(&stripe).filter(|_| heat.under(stripe) == 0.0);
+            let known = self.used.get(&stripe).filter(|_| heat.under(stripe) < IN_USE);
             (stripe, known.copied().unwrap_or(now))
         };
         self.used = owners.keys().filter(|it| it.is_stripe()).map(last_used).collect();
@@ -94,6 +96,7 @@ mod tests {
     use baton_protocol::Ino;
 
     use super::*;
+    use crate::{Balancer, Report};
 
     fn stripes(ino: u64) -> Vec<Id> {
         Id::of_volume(1).striped_subdirectory(4, Ino(ino)).unwrap().stripes().collect()
@@ -120,13 +123,21 @@ mod tests {
 
     #[test]
     fn only_a_stripe_that_has_long_been_idle_goes_back() {
-        let (mut returns, mut heat, frames) = (Returns::default(), Heat::default(), stripes(7));
-        let owners = [(Id::ROOT, 0), (frames[0], 1), (frames[1], 2)];
-        let owners = BTreeMap::from(owners.map(|(dir, shard)| (dir, ShardId(shard))));
-        heat.update(IDLE, [(frames[0], 5.0)].into_iter());
-        let mut due = |after| returns.due(Tick(0) + after, (&owners, &heat), &Rules::default());
-        assert_eq!((due(Duration::ZERO), due(IDLE / 2)), (vec![], vec![]));
-        let (from, to) = (ShardId(2), ShardId(0));
-        assert_eq!(due(IDLE), [Move { dir: frames[1], from, to, reason: Reason::Idle }]);
+        let (mut balancer, frames) = (Balancer::default(), stripes(7));
+        let first_wishes = (0..2 * IDLE.as_secs()).find_map(|second| {
+            let (now, looks) = (Tick(0) + Duration::from_secs(second), f64::from(second % 60 == 0));
+            for (shard, (dir, load)) in
+                (0..).zip([(Id::ROOT, 0.0), (frames[0], 5.0), (frames[1], looks)])
+            {
+                let (shard, subtrees, loads) = (ShardId(shard), vec![dir], vec![(dir, load)]);
+                balancer.hear(
+                    now,
+                    Report { shard, server: shard, subtrees, loads, ..Report::default() },
+                );
+            }
+            Some((second, balancer.decide(now, &Rules::default()))).filter(|it| !it.1.is_empty())
+        });
+        let back = Move { dir: frames[1], from: ShardId(2), to: ShardId(0), reason: Reason::Idle };
+        assert_eq!(first_wishes, Some((IDLE.as_secs(), vec![back])));
     }
 }
