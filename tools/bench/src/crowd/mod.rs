@@ -39,6 +39,9 @@ pub struct Flags {
     /// Tasks started each second, whether or not the server keeps up
     #[arg(long, value_name = "N", default_value_t = 1000.0, value_parser = crate::args::positive)]
     tasks_per_second: f64,
+    /// Start no task in the warm-up, so that the measured time begins as a wave does
+    #[arg(long)]
+    sudden: bool,
 }
 
 pub struct Crowd {
@@ -118,7 +121,8 @@ impl Crowd {
     }
 
     fn due(&self, task: u64) -> Duration {
-        Duration::from_secs_f64(task as f64 / self.flags.tasks_per_second)
+        let first = if self.flags.sudden { self.settings.warm_up } else { Duration::ZERO };
+        first + Duration::from_secs_f64(task as f64 / self.flags.tasks_per_second)
     }
 
     async fn render(
