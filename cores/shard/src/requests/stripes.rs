@@ -20,6 +20,10 @@ impl Handler<'_> {
         if !id.unstriped().is_striped() {
             return Ok(());
         }
+        // Not `Invalid`, which `rm -f` takes for a file that is gone already.
+        if !self.knows_stripes(admitted) {
+            return Err(Error::NoAccess);
+        }
         let is_sound = match op {
             Op::Lookup { name, .. } | Op::At { read: PastRead::Lookup(name), .. } => {
                 id.is_place_for(name)
@@ -33,7 +37,7 @@ impl Handler<'_> {
             Op::SetAttr { .. } => id.is_striped(),
             _ => true,
         };
-        if is_sound && self.knows_stripes(admitted) { Ok(()) } else { Err(Error::Invalid) }
+        if is_sound { Ok(()) } else { Err(Error::Invalid) }
     }
 
     /// Stripes stay with their directory, where they cost least, until several clients are filling one.

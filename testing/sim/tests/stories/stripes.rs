@@ -83,7 +83,7 @@ fn a_client_of_an_older_wire_is_refused_a_striped_directory_and_makes_none() {
             old.client.readdir(frames, NameHash(0)).await.err(),
             old.client.stat(frames).await.err(),
         ];
-        assert_eq!(errors.map(|it| it == Some(Error::Refused(Refusal::Invalid))), [true; 3]);
+        assert_eq!(errors.map(|it| it == Some(Error::Refused(Refusal::NoAccess))), [true; 3]);
         old.rmdir(stage.shot, &name("frames")).await.unwrap();
         let plain = old.create(stage.shot, &name("frames"), Kind::Directory).await.unwrap();
         assert!(!plain.id.is_striped());
