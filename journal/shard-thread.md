@@ -43,12 +43,5 @@ Next we would search a packed section without unpacking it. By the profile that 
 - **A writer among 10,000 readers** was not measured, since they do not fit on two cores. Revocations leave 128 at a time, so they take 78 round trips at least.
 - **Renewals** are most of what servers hear on a farm: about 35,000 of 50,000 messages a second, by the counters of a night of 200 tasks a second. Each is three packets. [Renewing for less long](packets.md#what-lost) has lost before.
 
-## One directory on several shards: a design
-Two thirds of a full thread are the changes themselves, so three stripes would carry 7,000 tasks a second with no slack, and four with some. Three shards with separate directories have done 4,500 where one did 1,675, on the same cores.
-
-- A directory is given a fixed number of stripes at its birth, by a policy on an ancestor. Each stripe is a home and a region, so moves and takeovers need nothing new.
-- A name's stripe is the hash of its longest run of digits, so that a frame and its `.part` share one. Other renames are transactions.
-- Listings and times ask every stripe. `rmdir` and `chmod` become transactions.
-- A task's five creates would then share a stripe too, so a client gains no link for each task. But a workstation that watches the directory renews four leases, not one.
-
-None of it is modelled or built.
+## One directory on several shards
+Two thirds of a full thread are the changes themselves. Three shards with separate directories have done 4,500 tasks a second where one did 1,675, on the same cores. That led to [stripes](stripes.md).
