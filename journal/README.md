@@ -52,6 +52,9 @@ An entry tells what was so when it was written, and older entries use older name
 | [Levels](levels.md) | Freezing the stored format, raising a cluster's level, and negotiating the wire |
 | [A rolling upgrade](rolling-upgrade.md) | A farm that upgrades while it renders |
 | [Snapshots](snapshots.md) | Versions in a directory's own pages, and one cut across all shards |
+| [Stripes](stripes.md) | One directory on several shards, and seven designs that lost |
+| [Events](events.md) | Who did that, what is new, and slowing a client |
+| [Copies](copies.md) | `clone` and `cp` without the bytes, and why no block is shared |
 | [Mirrors](mirrors.md) | Finding what has changed between two snapshots, and a copy that stands alone |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
@@ -60,7 +63,9 @@ An entry tells what was so when it was written, and older entries use older name
 | | |
 |---|---|
 | [The store](store.md) | One small contract on a directory, RADOS and S3 |
-| [Replacing a mount](replacing-a-mount.md) | A new process on top of the old one, and what two device numbers cost |
+| [Replacing a mount](replacing-a-mount.md) | Why a second mount on top could not do, and how one connection passes to another process |
+| [The last stores](last-stores.md) | A file that was only read survives its mount's crash |
+| [Installing](installing.md) | Default ports, and a role that only looks |
 | [A store that says no](full-store.md) | Reserves, ballast and pacing; what a shard can serve without its log |
 | [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
 | [Hedging](hedging.md) | Going round that daemon, and what Ceph leaves no way round |
@@ -100,6 +105,9 @@ An entry tells what was so when it was written, and older entries use older name
 | | |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | The night at full size, beside its limit, before and after each large change |
+| [Directories that everybody reads](read-hot-directories.md) | What a crowd cost its shard, and leases that lapse between bursts |
+| [Slow machines](slow-machines.md) | Steering work away from them, cold lookups, and the pause of a move |
+| [Hop by hop](hops.md) | Where a change and a task wait, and how near the floor they are |
 | [The read path](read-path.md) | A directory's times on demand, and the requests that truth needs |
 | [First writes](first-writes.md) | What a new file waits for |
 | [Guesses in a crowd](guesses-in-a-crowd.md) | Why gateways sent ten times what tasks read |
@@ -170,7 +178,6 @@ An entry tells what was so when it was written, and older entries use older name
 | [The checks with keepers](checks-with-keepers.md) | Four unsteady tests, and what the black box still condemns |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
 | [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
-| [The tests with keepers, reviewed](review-of-tests-with-keepers.md) | Which changes are too loose, and what would mend them |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
 | [A shorter manual](shorter-manual.md) | Where 20,000 words went |
