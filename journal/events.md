@@ -74,3 +74,9 @@ The reader took at most 141 MB. Decompressing is 2% of its time, and the rest is
 A silent writer that has marked nothing loses its grant when another mount wants pages, and lives on. That was an `abandon`, and its later close was no `write`, since only the end of a grant made one.
 The hold now remembers the lapse, and the client tells of a stop or an expiry with a writer open even if it has no grant. The first try forgot the lapse at the release of the buffer, which a woken writer sends first.
 The lapse is not logged, so after a move or a takeover only the `abandon` shows. A flag in `Author` would survive those, but would cost a message at each close in every volume. Sparing such writers in recorded volumes would bring H25's wait back.
+
+## Late checks
+
+A follower missed none of 472 frames while two servers were added and one was drained and forgotten. After `adopt` its cursor was refused, and the old events could still be read. Seeds 64 to 1563 of `--events` passed.
+With 3 servers and 2 mounts, and with 30 and 20, on a busy machine: setting a limit took 0.15 to 0.36 s and 0.48 to 1.3 s, listing limits 0.03 to 0.07 s and 0.07 to 0.11 s, and `baton events` of a nearly empty volume 0.04 to 0.08 s and 0.34 to 0.79 s.
+Beside servers of wire 19, `baton limit` sent its order to one of those and timed out (P1963). It now looks at the level first, which was checked by hand only.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use baton_net::Dialer;
 use baton_net::admin::Order;
-use baton_protocol::Rates;
+use baton_protocol::{Level, Rates};
 use serde_json::json;
 
 use crate::clients;
@@ -41,6 +41,9 @@ pub async fn run(Args { client, requests, target, output }: Args) -> Result<()> 
     let too_old = "no server answers that has limits; see `baton status`, and run `baton upgrade`";
     let mut limits = dialer.limits().await?.pop().context(too_old)?;
     if let Some((typed, Limit(requests))) = client.zip(requests) {
+        // A server of an earlier release would not understand the order, or answer it.
+        let level = dialer.status().await?.level;
+        ensure!(level >= Level::L18, "limits need level 18; run `baton upgrade` first");
         let requests = requests.and_then(|it| NonZeroU32::new(it as u32));
         let client = name_of(&dialer, &limits, typed, requests.is_none()).await?;
         dialer.order(Order::Limit { client: client.clone(), requests }).await?;
