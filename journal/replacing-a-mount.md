@@ -35,6 +35,7 @@ A fetch that needs a loan rests with its page locked, where drops already go aro
 - A pause that came just as a wait for a lock began ended it with `EINTR`, which Linux passed on as error 512.
 - A fetch rested each time that a change elsewhere made it start again, so one that had been let go never ended. Under the black-box check, half of all pauses took 5 to 14 s. It now rests once, and the longest of 20 took 1.6 s.
 - A signal to stop was put off until the heir had taken over, and then unmounted (H1880). Until that step it now ends the heir at once.
+- A living mount whose `statfs` failed was taken for dead, and covered (W1881).
 
 ## Figures
 A debug build on four cores of a busy machine, with buffered writes in a tenth of the open files:

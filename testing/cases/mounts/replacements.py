@@ -156,6 +156,15 @@ def new_process_that_stops_at_its_last_step_harms_the_old_mount(c):
     return tasks.symptom()
 
 
+@case(*ONE_SERVER, bug="W1881")
+def mount_that_fails_statfs_is_covered(c):
+    """As one does whose store refuses it."""
+    failing = "strace", "-Df", "-o", os.devnull, "-P", c.a, "-e", "trace=statfs,fstatfs", "-e", "inject=statfs,fstatfs:error=EIO:when=1"
+    process = begin_to_replace(c, "new", prefix=failing)
+    assert wait_until(lambda: process.poll() is not None or c.times_logged("new", "mounted mountpoint="), 90)
+    return (mounts_at(c.a) != 1 or not end(c, "mount-0")) and "a replacement has taken a living mount for dead"
+
+
 @case(*ONE_SERVER, bug="H1880")
 def replacement_that_is_told_to_stop_unmounts(c):
     begin_to_replace(c, "new", prefix=struck(c, "signal=TERM:when=1")).wait(90)
