@@ -30,12 +30,13 @@ So they stay together until one has had eight changes within a lease from more t
 So they part at a wave's first few dozen creates, and not before it. The figures below include that.
 
 ## Figures
-[Performance](../docs/performance.md#one-shot-with-stripes) has them. The target was a p99 below 250 ms at 7,000 tasks a second. **Eight stripes met it in seven runs of nine,** two of them barely. The default of four keeps up, but never met it.
+[Performance](../docs/performance.md#one-shot-with-stripes) has them. The target was a p99 below 250 ms at 7,000 tasks a second. **Eight stripes met it in seven runs of nine,** two of them barely. Four keep up, but never met it, so eight are the default.
 With eight the busiest thread was hardly less busy, at 0.13 ms a task for 0.15. We did not find out which thread that was, or why.
 
 - Four stripes whose links were made in the wave had a p99 of 338 to 549 ms.
 - Our first runs with `--dial-early` had a p99 of five seconds, since all 25,800 handshakes then fell into the wave's start. So `crowd` has `--sudden`.
-- One shard that is offered 7,000 has a p99 of 20 s, and two of three runs counted wrong answers. We believe that holds expired, which these clients never renew, but did not check it.
+- One shard that is offered 7,000 has a p99 of 20 s, and two of three runs counted wrong answers. `crowd` counts any error as one. We repeated that on a confined server, and all ten examples were "the write lease ran out": an honest error, for clients that never renew a hold and waited over 20 s.
+- Eight stripes cost a quiet directory about as much as four, in three runs of a debug build. But a `stat` of a file there took 146 µs for 54. Until a mount has a lease on every stripe, the kernel must ask it about the directory in each walk, and eight files seldom touch eight stripes.
 - The first `stat` of a dealt directory asks each server. On a busy machine with a debug build it took 0.45 ms for 0.04, a `chmod` 8 for 1.2, and a rename between stripes 6.6 for 1.1.
 
 ## Checks

@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     names: Vec<String>,
     /// How many stripes each has: 2, 4, 8 or 16
-    #[arg(long, value_name = "N", default_value_t = 4, requires = "names")]
+    #[arg(long, value_name = "N", default_value_t = 8, requires = "names")]
     stripes: u8,
     /// Stripe no new directory. Those that are striped stay so
     #[arg(long, conflicts_with_all = ["names", "stripes"])]
