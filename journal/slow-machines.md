@@ -7,7 +7,7 @@ Its raw samples and logs answered most of the first two. One machine has no host
 2. Where does the pause of a move among 2,000 flushing clients go, when a packet is dear? And on 32 quiet cores?
 3. What do 4,300 readers of the assets, and 10,000 of one file, do to one server now?
 
-Three clusters of 24 to 29 machines and one of 32 cores cost 46 core-hours. Their figures vary by half with what the hosts take.
+What the rules for slow servers gain by themselves was not measured. Three clusters of 24 to 29 machines and one of 32 cores cost 46 core-hours. Their figures vary by half with what the hosts take.
 
 ## A slow server
 We call a machine's **speed** the time that it worked, as a share of that and what its host stole. In that run the median server's was 65 to 70%, and four were at 20 to 30% for half a minute or more. So the last seconds predict the next.
@@ -39,7 +39,7 @@ Every daemon has a 56th of the directories, and the load is a closed loop, so al
 |---|---|
 | Read a late page from a replica | That aborts a daemon of Ceph 16 whose copy has rotted ([H311](bugs/H311-read-aborts-a-daemon.md)) |
 | Let old loads not count among the 256 in flight | It would spare the other 55 daemons' callers for some seconds. It cannot raise the rate of a closed loop. Not built |
-| Give the daemons memory for the pages | `STORE_MEMORY_GIB` in `scripts/farm`. It stands in for disks that are fit for metadata |
+| Give the daemons memory for the pages | `STORE_MEMORY_GIB` in `scripts/farm`. It was to stand in for disks that are fit for metadata. [At full size](where-the-time-goes.md#the-fill-and-other-loads-1) it gained nothing, and no disk was slow that time |
 
 With no slow disk, **the shard's thread was the limit:** 90% busy at 12,000 to 14,000 a second, which is 70 µs each, where the target allows 60. The daemons' machines were a third busy.
 Two fifths of it checked, decoded and unpacked the head, which needs nothing of the shard. The threads that already start such reads now do that too.

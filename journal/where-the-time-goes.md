@@ -1,6 +1,6 @@
 # Where does the night's time go at full size?
 
-At 87fee72d, with two billion files, the night finishes with no wrong answer, but **a task waits 5.3 s at p50 and 26 s at p99, against a limit of 45 ms.** [The third table](#the-third-table) has that run, and the first two how it came about.
+At c19a0cb0, with two billion files, the night finishes with no wrong answer, but **a task waits 0.8 s at p50 and 4.6 s at p99, against a limit of 45 ms.** [The fourth table](#the-fourth-table) has that run, and the first three how it came about.
 
 ## The questions
 1. No build without witnesses, and none with keepers, had run with 4,300 clients and 24 servers. What do tasks wait for there, which machines are full, and why are the last ones last?
@@ -184,7 +184,7 @@ The worst waits came later, with no fault. At 82 s `assets` was moved to a serve
 
 The fill had one takeover, of a server that could not reach the store.
 
-## What stands in the way
+### What stood in the way then
 The main job is 118 times its limit, and 8 clients 3.7 times. Machines wait half of the time, so the answer is in how they coordinate. In order of what each costs:
 
 1. **Every task needs the one thread that has `assets`, and the one that has `software`.** In each wave 3,800 to 8,900 requests waited in that one shard, while the median server was half idle, and the median scene step rose from 0.12 s to 4 or 6.
@@ -193,3 +193,96 @@ The main job is 118 times its limit, and 8 clients 3.7 times. Machines wait half
 2. **Data.** Gateways still sent 3 to 9 MB for a task that asks for 1.6, and 18 MB for a cold one. The clients on the slowest machines could not keep up with that, and are the last 1%.
 3. **A slow server is still given work,** by the night's own moves and by takeovers, and can still lose its shard while it lives.
 4. **Six commits in turn** took 12 ms each on the idle farm and 38 under load, against 4.1. A keeper's sync is 0.5 ms of that.
+
+## The fourth table
+**2,000,000,000 files** were really created, at 7bc987e4. All servers and keepers were then killed, and started again as c19a0cb0. It has leases that lapse between bursts, stripes, and [the rules for slow servers](slow-machines.md).
+`scripts/farm-run` played it in 36 minutes, for 474 core-hours. The gateways and most clients joined only at the end of the fill.
+
+The machines were new, and **larger than the last, so not all of the gain is the code's.** Servers had 8 cores for 6, library clients 5 for 4, and eight machines had the mounts for four. Each daemon had 11 GiB of memory for 2, and kept what was written.
+The hosts also took less: 8 to 15% of each role in the first wave, for 12 to 21. Each column is one run, and **none had a wrong answer, an error or an unfinished task.**
+
+| | The limit | **The main job** | With stripes | A server and a keeper's machine lose power | Those and a second daemon | 8 clients, 6 a second |
+|---|---|---|---|---|---|---|
+| A task's wait: p50; p99; longest, ms | 45 | **811; 4,588;** 7,243 | 639; 4,178; 7,952 | 582; 13,566; 14,936 | 1,507; 28,836; 40,108 | 112; 354; 434 |
+| The mounts': p50; p99 | | 946; 4,522 | 832; 3,768 | 651; 9,372 | 1,458; 28,049 | |
+| Takeovers, returns included | | 0 | 2 | 2 | 3 | 0 |
+| The longest `fsync`; publish; pause of a move, ms | | 3,284; 3,822; 882 | 3,357; 3,987; 928 | 3,301; 8,772; 1,328 | 31,969; 4,173; 6,820 | 259 for the `fsync`; a pause of 52 |
+| Machines done: half; 90%; last, s. The cold start (6 s) | 7.0 | 9.9; 10.5; 13.2 | 9.6; 10.2; 14.5 | 8.3; 8.9; 18.2 | 9.2; 9.9; 17.8 | |
+| Warm-up (34 s) | 35.0 | 35.4; 35.7; 36.6 | 35.3; 35.5; 35.9 | 35.3; 35.5; 36.5 | 35.2; 35.5; 37.3 | |
+| The first wave (5 s) | 6.0 | 9.6; 10.1; 10.9 | 9.0; 9.7; 11.9 | 16.1; 16.3; 16.3 | 40.3; 41.0; 42.1 | |
+| Steady (25 s) | 26.0 | 26.4; 27.0; 27.5 | 26.2; 26.5; 27.3 | 26.2; 26.5; 27.7 | 36.4; 37.0; 37.2 | |
+| The second wave | 6.0 | 8.9; 9.0; 10.2 | 8.7; 9.2; 10.2 | 11.1; 11.6; 11.8 | 13.0; 13.8; 14.1 | |
+| The median task's wait: before the waves; in the first; in the second, ms | 45 | 374; 2,437; 1,716 | 312; 1,767; 1,287 | 330; 5,070; 1,019 | 309; 6,449; 2,643 | |
+| A task's steps: p50; p90; longest, ms. Software | 0 | 44; 367; 3,596 | 24; 223; 2,505 | 20; 112; 1,722 | 32; 589; 25,372 | 1.0 at p50 |
+| Scene | 9 for both | 98; 726; 5,373 | 99; 770; 4,272 | 71; 3,474; 13,714 | 113; 1,160; 23,157 | 9.4 |
+| Textures | | 232; 1,554; 6,068 | 179; 1,272; 5,789 | 142; 940; 11,072 | 235; 2,997; 9,521 | 8.8 |
+| Output | 36 | 180; 861; 4,150 | 128; 421; 3,433 | 153; 1,893; 14,763 | 328; 7,588; 36,885 | 77 |
+| Single calls: p50; p99, ms. A lookup that no cache answers | 1.9 | 2.3; 295 | 2.4; 326 | 2.5; 3,555 | 2.5; 2,589 | |
+| Such a read | 1.9 | 10; 746 | 9.2; 700 | 8.1; 528 | 11; 930 | |
+| A create | 4.1 | 13; 293 | 9.2; 85 | 11; 930 | 15; 4,784 | |
+| An `fsync` | 11.4 | 50; 713 | 36; 598 | 44; 958 | 61; 2,425 | |
+| In the servers, in the first wave: a request; an append; a keeper's sync | | 5.8; 131 and 5.8; 46 and 0.7; 5.8 | 1.4; 93 and 4.1; 16 and 0.5; 2.9 | | | |
+| The best 90% waited for, mean ms: lookups; **reads;** creates and rename; `fsync` | | 97; **650;** 172; 96 | 92; 521; 92; 67 | 405; 381; 285; 99 | 598; 756; 728; 182 | |
+| The last 1% | | 288; **3,848;** 632; 260 | 530; 3,777; 463; 227 | 9,812; 1,025; 1,383; 113 | 2,426; 733; 27,698; 679 | |
+| Up to the first wave's 90%: computing; sending; on disk; waiting; stolen, %. Servers | | 12; 7; 0; 67; 13 | 14; 8; 0; 68; 10 | | | |
+| Keepers' machines | | 26; 13; 6; 39; 15 | 29; 14; 7; 42; 8 | | | |
+| The rest of the store | | 27; 14; 2; 45; 11 | 28; 15; 2; 48; 7 | | | |
+| **Gateways** | | **27; 30; 0; 30; 13** | 26; 28; 0; 34; 12 | | | |
+| Library clients | | 35; 14; 0; 43; 8 | 33; 13; 0; 45; 9 | | | |
+| Mounts | | 36; 7; 34; 12; 12 | 31; 6; 32; 19; 12 | | | |
+| Why the last 1% were last | | All waited in reads. 36% were on three machines of clients, of which the hosts took 34 to 47% | 77% were on four such machines | 96% were of one shot, and due in the two seconds of the cut | 90% were of four shots, and waited in creates | |
+
+**The targets are missed.** The p99 is 4.6 s for 1, and 13 times that of 8 clients for three. Through the cuts of power a task waited 15 s for 5.
+
+The queue at the shard that all tasks read is gone: the busiest thread was 72% busy in the waves, and the median scene step fell from 850 ms to 98. Stripes cut a create's p99 from 293 ms to 85. The median task gained a fifth with them, but the next night, without them, did as well.
+
+### The cuts of power
+The server of a wave's shot lost power at 50 s, and the others within 3 s. They were started again after 20 s, and a daemon took 10 s more. A daemon's disk keeps its unsynced writes on these machines, and a keeper's does not. The shard was served again 1.6 and 2.4 s after the cut.
+
+**The independent check gave its verdict** beside the night with two daemons down. Of 358,005 calls none was lost, stale or doubled. Four changes of names passed their bound of 4 s, by up to 2.3 s, as the shard went home in the second wave. We kept its history, and set no clock while it recorded.
+
+**Two shards then made no change for 30 s (H1860).** We had overlooked that a keeper's machine has a daemon too. Three placement groups of metadata had both daemons, and so took no writes. Each of the two shards waited for an operation on the store, and its drains stood still until one daemon was back.
+We take it that a run of its log had fallen into such a group. A run is written again under the same name, where a record of the older log has six places. We did not see which object it was, and both began in the second of the first cut, which chance explains badly. With one daemon down, no shard was seen to stall.
+
+**With one daemon down, tasks of four shots still waited 10 to 14 s (H1861).** Two of those were on the dead server. Its successor's thread was full of their backlog, and the balancer moved three directories from it with pauses of a second. The tasks of another waited in lookups of the scene step, and one idle shard then had 1,720 requests waiting. We did not trace that.
+
+**Twice a living server lost its shard** (H1744), for "cannot reach the store". In the night with stripes, others could read its index for a second while it could not, and it had the shard back after 4.6 s. The other was slow, and left its shard with the successor for 90 s. No shard changed hands back and forth.
+
+### The fill, and other loads
+| | |
+|---|---|
+| The fill | **815 s,** with no takeover. No part had to be moved by hand, now that two on one server do not trade |
+| Cold lookups, of which 99% loaded a page | **156,000 a second,** and 162,000 after the daemons had dropped their caches. So their memory gained nothing: the disks were a quarter busy both times. The busiest shard was under 60% busy, and 32 lookups took 27 ms at p50 and 545 to 1,081 at p99 |
+| The same, with the eight daemons that were below 55% of their speed as no group's primary | 210,000, and a p99 of 305 ms. So the slowest daemons are the limit. The shards' threads would allow about 480,000 |
+| `fanout --clients 3000 --frozen-percent 1` | The writer waited 2.3 s, and 2.4 at most. A read lease is 2 s |
+| `fanout --clients 10000` | **8.3 s,** and 8.4 at most, with 3.4 requests for each reader and write. There was no takeover, and under 140 new connections a second. That server passed 250,000 to 350,000 segments a second for as long, and resent up to 25,000 |
+| `flush-move --clients 2000 --rest-ms 100` | The longest pause was **350 ms,** and the longest `fsync` 969. Its p99 was 602 ms, and 598 without moves |
+| `storm --clients 4300 --rest-ms 100`, with 60 moves a minute | 47,000 operations a second and 4.3 messages for each, with and without moves. The p99 was 46 ms, and the longest pause 236 |
+
+All of these clients dialled early, as mounts do.
+
+### What the tunnels bound
+One thread carries all of a machine's packets. It is full at about 300,000 segments a second, counting its own, and at about 380 MB/s. That bounds the writer among 10,000 readers, and the busiest gateway of a wave. Sending was over half of the gateways' work.
+
+## What stands in the way
+1. **Data.** Reads are 63% of what most tasks wait for, and 76% for the last 1%. Gateways sent 5 to 7 MB for each task, which asks for 1.6: 4.7 GB/s between the waves, and 11 in one. Their machines then had 30% to spare, and the fullest 12.
+   At 1.6 MB a wave would need 5.6 GB/s. We have not measured how much of the rest is guesses, and how much whole blocks or a cache of 96 MiB. That is the next thing to do.
+2. **A takeover in a wave** costs the shard 2 s, and its tasks 10 or more, since one thread then has the backlog and the rest of the wave.
+3. **Packets for each reader of one file,** which no stripe or move can spread.
+4. **The slowest daemon,** for cold lookups.
+
+## 20,000 clients, on paper
+That is 4.65 times the farm: 3,300 tasks a second, and 16,300 in a wave. These follow from the main job's costs for each task, and leave half of everything spare.
+
+| | Measured with 4,300 | 20,000 would need |
+|---|---|---|
+| Gateways | 5.4 MB and 14 ms of a core for a task in a wave | 88 GB/s and 230 cores, which is 56 cards of 25 Gbit/s. With only what is asked for, 26 GB/s and 17 cards |
+| The store | 5.3 writes for a task. 56 daemons were 40% busy in a wave | 86,000 writes a second, and 210 such daemons |
+| Servers | 33 requests and 9.8 ms of a core for a task | 540,000 requests a second and 160 cores, so 40 to 48 servers of 8 cores |
+| Keepers | 5,700 appends a second, with 7 disks half busy. Group commit bounds that for each shard | 14, for 48 shards |
+| One shot | 2,500 tasks a second for a thread | 16 stripes, if a whole wave is one job |
+| The assets | 56% of a thread, and 117,000 segments a second, in a wave | Six servers, to which the balancer can deal its subdirectories |
+| Links | A server allows 160 KiB for each, and a handshake takes 0.5 ms | 3.2 GB on each server and gateway, and 10 s of a core when one restarts |
+| One file that all read | 3.4 requests for each reader and write | 68,000 requests at one thread, which is 2 s at 35,000 a second, before any tunnel |
+
+**All but the last row can be bought.** That one needs a revocation that carries the new bytes, or one that other servers pass on.
