@@ -161,34 +161,48 @@ mod defences {
 #[test]
 fn a_frame_is_finished_by_a_writer_whose_right_to_write_lapsed_while_it_was_silent() {
     for (has_heard, is_stopped) in [(false, false), (true, false), (false, true), (true, true)] {
-        tell_on(&[Log::Keepers], Settings { mounts: 1.0, ..settings() }, async move |stage| {
-            let chronicle = Chronicle::found(&stage.cluster).await;
-            let [writer, mapper] = [1, 2].map(|machine| {
-                stage.cluster.client_with(0, |it| it.machine = Some(Machine(machine)))
-            });
-            let id = writer.create(chronicle.volume, &name("f"), Kind::File).await.unwrap().id;
-            let frame = writer.open(id, Access::Write);
-            frame.write(0..4).await.and(frame.sync().await).unwrap();
-            let paused = stage.cluster.pause_client(&writer);
-            let mapped = mapper.open(id, Access::Write);
-            mapper.client.prepare_to_map(id).await.unwrap();
-            drop(mapped);
-            mapper.client.shutdown().await.unwrap();
-            let mut follower = Follower::new(chronicle.streams, Vec::new());
-            assert_eq!(news(&mut follower).await.unwrap()[..2], ["Create f", "Abandon f"]);
-            paused.heal();
-            if has_heard {
-                sleep(WRITE_LEASE / 2).await;
-            }
-            if is_stopped {
-                let _ = writer.client.shutdown().await;
-            }
-            drop(frame);
-            sleep(READ_LEASE).await;
-            let is_finished = news(&mut follower).await.unwrap().contains(&"Write f".to_owned());
-            assert_eq!(is_finished, !is_stopped, "heard: {has_heard}");
-        });
+        close_after_a_lapse(has_heard, is_stopped, false);
     }
+}
+
+#[test]
+fn so_it_is_after_a_takeover() {
+    baton_known_bugs::expect_failure("W1942", "the frame's event", || {
+        close_after_a_lapse(true, false, true)
+    });
+}
+
+fn close_after_a_lapse(has_heard: bool, is_stopped: bool, is_taken_over: bool) {
+    tell_on(&[Log::Keepers], Settings { mounts: 1.0, ..settings() }, async move |stage| {
+        let chronicle = Chronicle::found(&stage.cluster).await;
+        let [writer, mapper] = [1, 2]
+            .map(|machine| stage.cluster.client_with(0, |it| it.machine = Some(Machine(machine))));
+        let id = writer.create(chronicle.volume, &name("f"), Kind::File).await.unwrap().id;
+        let frame = writer.open(id, Access::Write);
+        frame.write(0..4).await.and(frame.sync().await).unwrap();
+        let paused = stage.cluster.pause_client(&writer);
+        let mapped = mapper.open(id, Access::Write);
+        mapper.client.prepare_to_map(id).await.unwrap();
+        drop(mapped);
+        mapper.client.shutdown().await.unwrap();
+        let mut follower = Follower::new(chronicle.streams.clone(), Vec::new());
+        assert_eq!(news(&mut follower).await.unwrap()[..2], ["Create f", "Abandon f"]);
+        if is_taken_over {
+            let _killed = stage.cluster.kill_server(stage.server_of(ROOT));
+            sleep(2 * READ_LEASE).await;
+        }
+        paused.heal();
+        if has_heard {
+            sleep(WRITE_LEASE / 2).await;
+        }
+        if is_stopped {
+            let _ = writer.client.shutdown().await;
+        }
+        drop(frame);
+        sleep(READ_LEASE).await;
+        let is_finished = news(&mut follower).await.unwrap().contains(&"Write f".to_owned());
+        assert_eq!(is_finished, !is_stopped, "the frame's event, heard: {has_heard}");
+    });
 }
 
 #[test]
