@@ -239,12 +239,13 @@ The queue at the shard that all tasks read is gone: the busiest thread was 72% b
 ### The cuts of power
 The server of a wave's shot lost power at 50 s, and the others within 3 s. They were started again after 20 s, and a daemon took 10 s more. A daemon's disk keeps its unsynced writes on these machines, and a keeper's does not. The shard was served again 1.6 and 2.4 s after the cut.
 
-**The independent check gave its verdict** beside the night with two daemons down. Of 358,005 calls none was lost, stale or doubled. Four changes of names passed their bound of 4 s, by up to 2.3 s, as the shard went home in the second wave. We kept its history, and set no clock while it recorded.
+**The independent check gave its verdict** beside the night with two daemons down. Of 358,005 calls none was lost, stale or doubled. Four changes of names passed their bound of 4 s, by up to 2.3 s, just after the shard had gone home in the second wave. We kept its history, and set no clock while it recorded.
 
 **Two shards then made no change for 30 s (H1860).** We had overlooked that a keeper's machine has a daemon too. Three placement groups of metadata had both daemons, and so took no writes. Each of the two shards waited for an operation on the store, and its drains stood still until one daemon was back.
 We take it that a run of its log had fallen into such a group. A run is written again under the same name, where a record of the older log has six places. We did not see which object it was, and both began in the second of the first cut, which chance explains badly. With one daemon down, no shard was seen to stall.
 
-**With one daemon down, tasks of four shots still waited 10 to 14 s (H1861).** Two of those were on the dead server. Its successor's thread was full of their backlog, and the balancer moved three directories from it with pauses of a second. The tasks of another waited in lookups of the scene step, and one idle shard then had 1,720 requests waiting. We did not trace that.
+**With one daemon down, tasks of four shots still waited 10 to 14 s (H1861).** One of those shots was on the dead server, and by their numbers a second. Another's tasks waited in lookups of the scene step, while an idle shard had 1,720 requests waiting.
+The successor was 70% busy at 56 s, and the balancer moved three directories from it with pauses of a second. From 59 s no shard had a queue, yet the median task of three of those shots ended at 64 or 65. So the last seconds may be the clients' own patience. We did not trace it.
 
 **Twice a living server lost its shard** (H1744), for "cannot reach the store". In the night with stripes, others could read its index for a second while it could not, and it had the shard back after 4.6 s. The other was slow, and left its shard with the successor for 90 s. No shard changed hands back and forth.
 
@@ -267,7 +268,7 @@ One thread carries all of a machine's packets. It is full at about 300,000 segme
 ## What stands in the way
 1. **Data.** Reads are 63% of what most tasks wait for, and 76% for the last 1%. Gateways sent 5 to 7 MB for each task, which asks for 1.6: 4.7 GB/s between the waves, and 11 in one. Their machines then had 30% to spare, and the fullest 12.
    At 1.6 MB a wave would need 5.6 GB/s. We have not measured how much of the rest is guesses, and how much whole blocks or a cache of 96 MiB. That is the next thing to do.
-2. **A takeover in a wave** costs the shard 2 s, and its tasks 10 or more, since one thread then has the backlog and the rest of the wave.
+2. **A takeover in a wave** costs the shard 2 s, and some tasks 10 or more (H1861).
 3. **Packets for each reader of one file,** which no stripe or move can spread.
 4. **The slowest daemon,** for cold lookups.
 
