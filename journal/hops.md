@@ -35,7 +35,7 @@ These are medians of each hop, at `a07ead64`. They add up to less than the whole
 | It answers the kernel | 114 | 95 |
 | The whole | 1,112 | 1,503 |
 
-So a commit in the night takes 1.5 ms, and not the 3 that the step's length suggested. Four wakes, the sync and the sends are three quarters of it. No hop crosses a thread for nothing, and no timer is in the path.
+So a commit in the night takes 1.5 ms, and not the 3 that the step's length suggested. Four wakes, the sync and the sends are three quarters of it. No timer is in the path. Beside it, Tokio wakes a few idle workers for each round trip.
 If all of our own code took no time, an `unlink` on this machine would still wait 0.8 ms.
 
 ## One task
@@ -50,7 +50,7 @@ If all of our own code took no time, an `unlink` on this machine would still wai
 | Lookups and attributes from a shard | 8 | 5 |
 
 **Half of a task is Linux passing from the program to the mount and back.** This kernel puts both on one core for 60% of the requests, and each of the others costs two wakes.
-With nothing but those 650 requests at 20 µs, and the waits as they are, a task would take 74 ms. The target is 52.
+If each of those 650 passes took only 20 µs, and the other rows stayed as they are, a task would take 74 ms. The target is 52.
 
 ## What was built
 | Change | Its gain by itself |
@@ -70,6 +70,54 @@ With nothing but those 650 requests at 20 µs, and the waits as they are, a task
 | 1 kB with `fsync` | 4.40, 3.07, 2.89 | 3.37, 3.36, 2.61 |
 | 200 kB with `fsync` | 12.98, 8.69, 8.35 | 11.37, 10.98, 8.36 |
 | A rename between shards | 39.0, 24.8, 24.6 | 27.6, 31.0, 21.5 |
+
+## Beside the peers
+`a07ead64` and `562b1267` ran in turn, three times each, on RADOS with three replicas, TLS, two gateways and default options. MooseFS followed each night of the first, and JuiceFS each of the second. The seeds were 1 to 3.
+The second has all of this release's work, and not only the three changes above.
+
+| The cold night, ms | p50 | p99 | Output, p50 | The mounts' CPU, s | The servers' | Wrong answers |
+|---|---|---|---|---|---|---|
+| `a07ead64` | 115, 111, 113 | 175, 191, 181 | 52, 50, 50 | 20.3, 20.1, 19.9 | 9.4, 9.1, 9.0 | 0 |
+| **`562b1267`** | 110, 103, 113 | 201, 175, 193 | 47, 44, 49 | 19.3, 18.6, 19.5 | 9.6, 9.3, 9.6 | 0 |
+| MooseFS | 163, 164, 185 | 212, 230, 457 | 26, 26, 28 | | | 35, 32, 33 |
+| JuiceFS | 196, 178, 211 | 251, 252, 346 | 26, 24, 27 | | | 41, 43, 40 |
+
+**The night has hardly changed.** Output gained 3 ms, the p50 is within the noise, and the p99 is no better. The mounts use 4% less processor time, and the servers 5% more.
+So the ratios are better than [the last ones](read-path.md#beside-the-peers), 0.81 and 0.91, mostly because this is another machine: `a07ead64` has 0.69 and 0.79 here.
+
+| Seconds | `a07ead64`, once | `562b1267` | MooseFS, once | JuiceFS, once |
+|---|--:|---|--:|--:|
+| 1,200 tasks within 2 s: p50 | 2.5 | 2.2, 2.4, 2.2 | 5.5 | 8.0 |
+| The longest | 4.0 | 3.6, 3.8, 3.7 | 11.3 | 10.5 |
+| `git clone` | 3.3 | 3.2, 3.4, 3.5 | 2.5 | 2.3 |
+| Creating 3,000 files | 4.9 | 4.8, 4.8, 4.9 | 1.3 | 3.2 |
+| Removing them | 4.0 | 3.9, 4.2, 4.0 | 0.64 | 1.9 |
+| All steps of `git bigdir bigfile` | 14.9 | 14.8, 15.3, 15.1 | 8.0 | 9.3 |
+
+| One program, ms at the median | RADOS, before | After | S3, before | After |
+|---|---|---|--:|---|
+| `mkdir` | 1.16, 1.06, 1.09 | 1.09, 1.04, 0.99 | 1.23 | 1.14, 1.15 |
+| `unlink` | 1.23, 1.17, 1.31 | 1.11, 1.12, 1.06 | 1.35 | 1.19, 1.30 |
+| `rename` | 1.40, 1.49, 1.79 | 1.44, 1.28, 1.32 | 1.68 | 1.55, 1.45 |
+| Between shards | 28.1, 29.0, 29.1 | 21.2, 21.3, 18.6 | 60.0 | 46.4, 45.2 |
+| An empty file | 1.33, 1.38, 1.47 | 1.20, 1.10, 1.13 | 1.54 | 1.22, 1.36 |
+| 1 kB | 2.81, 2.63, 3.09 | 2.42, 2.17, 2.23 | 2.87 | 2.56, 2.45 |
+| Its processor time | 4.0, 3.7, 4.4 | 3.2, 3.0, 2.9 | 3.9 | 3.4, 3.2 |
+| 1 kB with `fsync` | 2.89, 3.02, 3.00 | 2.42, 2.45, 2.33 | 3.23 | 2.93, 2.99 |
+| 200 kB with `fsync` | 9.25, 9.78, 9.30 | 8.40, 8.30, 7.46 | 18.2 | 14.9, 15.8 |
+
+None of our changes touches `mkdir`, `unlink` or a plain `rename`, yet those are 5 to 11% quicker. We do not know why, so that much of the other rows' gains may not be ours. The earlier build ran these just after MooseFS, and the later after JuiceFS.
+
+| Target | Reached, by the medians |
+|---|---|
+| `mkdir`, `unlink` and `rename` in 1 ms | 1.04, 1.11 and 1.32 on RADOS; 1.15, 1.25 and 1.50 on S3 |
+| A small file in 2 ms | 2.2; 2.5 |
+| p99 at most half of the better peer's | 0.84 |
+| p50 at most a third | 0.67 |
+| Three times the tasks, flat out | About twice, by the same estimate as before |
+| Everyday work in half the time | 1.9 times as long. Removing files takes six times MooseFS's time |
+
+**All are missed.**
 
 ## What lost
 Each row is one night of 6 or 8 s on a directory. The two groups ran on two machines.
