@@ -174,6 +174,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [Release 0.2.0, measured](figures-of-the-release.md) | Crowds, and a night in a volume |
 | [Release 0.2.1, checked](check-of-the-round.md) | Every run, and what it found |
 | [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
+| [The tests at level 18, reviewed](review-of-tests-at-level-18.md) | A verdict on each changed test, and five finds by reading |
+| [The checks at level 18](checks-at-level-18.md) | Their results, and the unsteady tests |
 | [The tests with keepers, reviewed](review-of-tests-with-keepers.md) | A verdict on each test that changed when keepers became the default |
 | [The checks with keepers](checks-with-keepers.md) | Four unsteady tests, and what the black box still condemns |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
