@@ -4,14 +4,17 @@ Stripes, events, copies, the handover of a mount, lapsing leases and the watchdo
 
 | Check | Result |
 |---|---|
-| `make test`, in a fresh clone on a quiet machine | 2,978 of 2,978, in 16.5 minutes without its build |
+| `make test`, in a fresh clone on a quiet machine | 2,978 of 2,978, twice running, in 16 minutes without its build |
 | The 36 new short cases, six times each, 40 side by side | All 216 runs passed |
 | The new tests of real clusters that are no cases, 30 side by side | 20 of 20 each, and 3 of 3 on RADOS and on S3 |
 | `check-black-box`, seed 35014; with TLS and gateways, 35015 | Kept: 318,168 operations, 37 faults. It conceded W9 15 times |
+| Five rounds of `check-promises`, seed 351: `black-box-rivals` and `-edges`, each with and without options, and `-outages` | **Both rounds of `edges` failed,** by 10 and 26 errors and no wrong answer. The others were kept |
 | The reports' black box with keepers added to what it starts, seeds 35012 and 35013 | Kept: 182,376 operations, 38 faults. It strikes no keeper. Unchanged, it [starts none](checks-with-keepers.md), and so would wait for ever |
 | The same unchanged, with `--keepers 0`, seed 35011 | **Failed,** by 681 errors and no wrong answer |
 
 The three errors that it printed were `EIO` and `SIGBUS` from one file, on a mount whose predecessor had been killed with a write to that file in its buffer. That refusal is promised, and that judge does not know of it. We did not go through the other 678.
+
+**The errors of `edges` are not traced (P1980).** Those that it printed were `EIO` from the load `stamp`, as it made or renamed something in the first seconds of a mount that followed a killed one. `a07ead64` fails the same two seeds, with 19 and 418 errors, and the first with the same symptom.
 
 ## Independent tests of events, limits and the watchdog
 These were by somebody who wrote none of the three, and found nothing.
@@ -37,7 +40,7 @@ A run of the whole suite at a load of 200 had eight failures.
 The simulator passes a bundle between shards without encoding it. So what a hold neither logs nor carries survives a move there, and only a takeover shows the rest of W1942. That may hide other faults of such fields.
 
 ## Not run
-`scripts/check-promises` and the full campaign were not run. Neither was `check-healing` on this build, nor a real systemd.
+The rest of `scripts/check-promises`, with all rounds of `baton-check`, and the full campaign were not run. Neither was `check-healing` on this build, nor a real systemd.
 
 ## A mistake in a measurement
 A script that timed copies on S3 went on after its bucket could not be made, with no endpoint and no keys. The S3 library then tried the address at which a cloud machine gets its role. That was in a network namespace with no route, so it failed at once. The script was mended to stop there.
