@@ -1,7 +1,7 @@
 # A check of the fast path, from outside
 
 ## The question
-Witnesses and buffered names became the default. Renames and unlinks are queued, followed logs and shown sizes stay buffered, trees come in packs, writes go round a frozen daemon, and there are volumes. Do [the promises](../testing/promises.md) still hold?
+Witnesses and buffered names became the default. Renames and unlinks are queued, followed logs and shown sizes stay buffered, trees come in packs, writes go round a frozen daemon, and there are volumes. Do [the promises](audit-of-the-promises.md) still hold?
 The check was made by someone who wrote none of that code, on Linux 7.3, on four cores of a machine whose load was 100 to 500. Those cores often ran two clusters, so a late call says little. We ran no seed twice.
 
 ## What we found

@@ -1,7 +1,7 @@
 # A check of release 0.2.0, from outside
 
 ## The question
-Since [the last check](check-of-the-fast-path.md) there are snapshots, `import` and `rm`, packed pages, buffered `mkdir`, caches that outlast a takeover, and a smaller mount. Do [the promises](../testing/promises.md) still hold?
+Since [the last check](check-of-the-fast-path.md) there are snapshots, `import` and `rm`, packed pages, buffered `mkdir`, caches that outlast a takeover, and a smaller mount. Do [the promises](audit-of-the-promises.md) still hold?
 Snapshots add four. One holds all that was synced or closed before it, is of one moment on all shards, never changes, and gives its space back.
 
 The check was made by someone who wrote none of that code, on Linux 7.3, on four cores of a machine whose load was 60 to 330. A round wants six quiet cores, and ours often ran two clusters. We ran no recorded history twice. The release was named at 7b54c586, and the last code that we ran is 167a1d19.

@@ -1,7 +1,7 @@
 # A check of release 0.2.1, from outside
 
 ## The question
-[The check of 0.2.0](check-of-the-release.md) left two wrong answers untraced, counted no left-over blocks, and never passed `scripts/check-promises` in full. Do [the promises](../testing/promises.md) hold now?
+[The check of 0.2.0](check-of-the-release.md) left two wrong answers untraced, counted no left-over blocks, and never passed `scripts/check-promises` in full. Do [the promises](audit-of-the-promises.md) hold now?
 
 The check was made by someone who wrote none of the product's code, on Linux 7.3. We ran no round twice with one seed.
 

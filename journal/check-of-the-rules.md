@@ -1,7 +1,7 @@
 # A check of the mount's rules, from outside
 
 ## The question
-The read gate, the rules for callers, rings and renames, the frozen format and the records of losses all came in at once. Do [the promises](../testing/promises.md) still hold in plain use and under ordinary faults?
+The read gate, the rules for callers, rings and renames, the frozen format and the records of losses all came in at once. Do [the promises](audit-of-the-promises.md) still hold in plain use and under ordinary faults?
 The check was made by someone who wrote none of that code, on Linux 7.3, on a machine with a load of 70 to 250 on 32 cores. `-o ring_pages` stood in for the handles of Linux 6.18. `e4e4725c` told regressions from old bugs.
 
 ## What broke

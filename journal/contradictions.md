@@ -1,7 +1,7 @@
 # Where the documents disagreed
 
 An independent reading of becbc95f found 33 contradictions (C), 12 places that weakened the brief (X), and 21 promises that had been weakened in silence (V).
-We settled each by reading the documents of 5cc7a219. The stronger promise stands, and what falls short of it is a bug. [Promises](../testing/promises.md#what-no-system-could-keep) gives the reason where it cannot be kept.
+We settled each by reading the documents of 5cc7a219. The stronger promise stands, and what falls short of it is a bug. [Promises](audit-of-the-promises.md#what-no-system-could-keep) gives the reason where it cannot be kept.
 
 | Rows | Subject | Outcome |
 |---|---|---|

@@ -14,6 +14,7 @@ class Case:
     function: Callable
     up: tuple
     bug: str
+    promise: str | None
     small: str | None
     kernel: str | None
     busy: bool
@@ -26,13 +27,14 @@ class Case:
         return f"{self.function.__module__}.{self.function.__name__}".replace(".", "::") + "_without_keepers" * self.is_twin
 
 
-def case(*up, bug, small=None, kernel=None, busy=False, fails=None, twin=False):
+def case(*up, bug, promise=None, small=None, kernel=None, busy=False, fails=None, twin=False):
     """`up` are flags of `baton up`. They may name {dir}, and {small}: a tmpfs of that size. README.md explains the rest."""
     assert fails in (None, "always", "sometimes"), f"a case fails always or sometimes, not {fails!r}"
 
     def register(function):
+        label = promise or function.__globals__.get("PROMISE")
         # An emulated machine takes long to start a process, and its keepers would always be late.
-        first = Case(function, (*up, *WITHOUT_KEEPERS) if kernel else up, bug, small, kernel, busy, fails)
+        first = Case(function, (*up, *WITHOUT_KEEPERS) if kernel else up, bug, label, small, kernel, busy, fails)
         for it in [first, dataclasses.replace(first, up=(*up, *WITHOUT_KEEPERS), is_twin=True)] if twin else [first]:
             assert cases.setdefault(it.name, it) is it, f"two cases are called {it.name}"
         return function

@@ -3,6 +3,7 @@ import mmap, os, random, signal, time
 from harness import background, case, child, error_of, get, put
 from helpers.constants import IN_MEMORY, SHORT_LEASE
 
+PROMISE = "N91"
 MIB = 1 << 20
 
 

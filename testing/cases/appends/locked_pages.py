@@ -2,6 +2,8 @@
 import os, time
 from harness import background, case, get, put
 
+PROMISE = "D15"
+
 
 @case("--read-lease", "60s", "--write-lease", "600s", bug="L201")
 def writes_of_two_mounts_wait_for_each_others_pages(c):

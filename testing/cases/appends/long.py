@@ -5,6 +5,8 @@ from helpers.constants import IN_MEMORY, PAGE
 from helpers.files import address_of, appends_beside_short_ones
 from helpers.mounts import another_mount
 
+PROMISE = "N91"
+
 
 @case("--store", "{small}/store", small="1G", bug="W11")
 def very_long_append_is_torn(c):
@@ -51,7 +53,7 @@ def long_pwritev2_of_a_sole_writer_is_short(c):
     return long_pwritev2_of_a_sole_writer_is_torn(c, may_be_short=False)
 
 
-@case("--store", "{small}/store", small="1G", bug="H33")
+@case("--store", "{small}/store", small="1G", bug="H33", promise="D15")
 def long_append_waits_for_a_fetch_that_waits_for_its_end(c):
     """There is no fault. A mapping follows the file's end, and another mount writes its first byte."""
     put(c.b + "/log", b"0")
@@ -121,7 +123,7 @@ def append_that_linux_cuts_short_writes_no_more(c):
                 return f"an append {append.__name__.replace('_', ' ')} returned {count}, and wrote {grown} bytes"
 
 
-@case(*IN_MEMORY, small="1G", bug="W11")
+@case(*IN_MEMORY, small="1G", bug="W11", promise="D34")
 def appends_by_writev(c):
     def append(mount, letter):
         fd = os.open(mount + "/log", os.O_WRONLY | os.O_APPEND)
@@ -135,7 +137,7 @@ def appends_by_writev(c):
         return f"{whole} of 200 appended records of 2,991 bytes are whole"
 
 
-@case(*IN_MEMORY, small="1G", bug="W11")
+@case(*IN_MEMORY, small="1G", bug="W11", promise="D34")
 def appending_writev_is_torn(c):
     def append_records(mount, letter):
         fd = os.open(mount + "/log", os.O_WRONLY | os.O_APPEND)

@@ -4,6 +4,8 @@ from harness import background, case
 from helpers.constants import IN_MEMORY
 from helpers.processes import wait_until
 
+PROMISE = "D15"
+
 
 @case(*IN_MEMORY, "--read-lease", "30s", "--write-lease", "180s", small="1G", bug="H307")
 def append_beside_an_unlink_waits_out_a_read_lease(c):

@@ -7,6 +7,7 @@ from helpers.mounts import another_mount
 from helpers.processes import forbid_call
 from helpers.rings import AT_THE_POSITION, RWF_NOAPPEND, WRITEV, ring_read, ring_write, submit
 
+PROMISE = "N92"
 FRAMES = [letter * PAGE for letter in (b"a", b"b", b"c")]
 REFUSED = -errno.EOPNOTSUPP
 

@@ -7,6 +7,7 @@ from helpers.mounts import behind_a_frozen_mount
 from helpers.processes import has_ended, wait_until, wait_until_held_up
 from helpers.rings import RWF_NOAPPEND, ring_write
 
+PROMISE = "N91"
 MIB = 1 << 20
 
 
@@ -99,7 +100,7 @@ def offset_after_a_long_append_that_began_before_its_mount_had_heard(c):
         return f"an append after 100 bytes returned {count} and left the offset at {offset}, or landed elsewhere"
 
 
-@case(bug="W309")
+@case(bug="W309", promise="N92")
 def noappend_by_io_uring_is_appended_on_a_lone_mount(c):
     """It begins where the last append by the same worker has ended. Before Linux 6.9 there is no such flag."""
     assert libc.syscall(425, 1, ctypes.create_string_buffer(120)) >= 0  # A thread keeps its workers while it has any ring.
@@ -128,7 +129,7 @@ def offset_after_an_append_is_wrong_once_the_main_thread_has_ended(c):
         return f"an append that ended at 200 left the offset at {offset}"
 
 
-@case(bug="L12", fails="always")
+@case(bug="L12", promise="N92", fails="always")
 def noappend_by_io_uring_at_the_old_end_is_appended(c):
     """Its request is that of a plain append which has raced with B's."""
     put(c.b + "/f", b"o" * 100)

@@ -6,6 +6,8 @@ from helpers.files import appends_that_are_left, opened_on_a
 from helpers.mounts import behind_a_frozen_mount, with_late_notices
 from helpers.rings import RWF_NOAPPEND, ring_write, submit
 
+PROMISE = "N92"
+
 
 def append_by_io_uring(fd, data):
     """One write with RWF_APPEND. Returns its result."""
@@ -21,7 +23,7 @@ def made_again_after_eintr(call):
     return result
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D34")
 def append_by_io_uring_overwrites_synced_appends(c):
     return appends_that_are_left(c, c.a, append_by_io_uring)
 
@@ -81,13 +83,13 @@ void _start(void) {
 }"""
 
 
-@case(bug="L80")
+@case(bug="L80", promise="D34")
 def appends_by_the_rings_of_32_bit_programs_fail(c):
     """Each is an `IORING_OP_WRITEV` with `RWF_APPEND`, and is made again after `EINTR`."""
     return appends_of_32_bit_programs_overwrite_each_other(c, RING_OF_32_BITS)
 
 
-@case(bug="L80")
+@case(bug="L80", promise="D34")
 def appends_of_32_bit_programs_overwrite_each_other(c, source=APPENDER_OF_32_BITS):
     """Each appends with `RWF_APPEND`, by `pwritev2` and by libaio in turn."""
     put(c.dir + "/program.c", source.encode()), put(c.a + "/log", b"")
@@ -130,7 +132,7 @@ def racing_write_by_io_uring_fails_once_and_changes_nothing(c):
         return f"the second try returned {second}, and failed or did not land at its offset"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D34")
 def append_by_io_uring_lands_in_a_hole(c):
     fd = opened_on_a(c, os.O_WRONLY)
     count = behind_a_frozen_mount(c, lambda it: os.ftruncate(it, 1 << 20), lambda: append_by_io_uring(fd, b"A" * 100))
@@ -190,7 +192,7 @@ def append_beside_a_look_alike(fd, data, reuses_the_entry):
     return struct.unpack_from("i", queues, cqes + 8)[0]
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D34")
 def append_by_io_uring_is_taken_for_another_entry(c, reuses_the_entry=False):
     """An error would be honest."""
     fd = opened_on_a(c, os.O_WRONLY)
@@ -199,12 +201,12 @@ def append_by_io_uring_is_taken_for_another_entry(c, reuses_the_entry=False):
         return f"{left} of 150 synced bytes are left: another mount's append overwrote the rest"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D34")
 def append_by_io_uring_whose_entry_is_used_again_is_taken_for_another(c):
     return append_by_io_uring_is_taken_for_another_entry(c, True)
 
 
-@case(bug="K43")
+@case(bug="K43", promise="D19")
 def truncate_by_io_uring_gets_eintr(c):
     """Before Linux 6.9, io_uring has no such call."""
     fd = opened_on_a(c, os.O_WRONLY)

@@ -4,6 +4,8 @@ from harness import background, case, get, put
 from helpers.constants import IN_MEMORY
 from helpers.rings import AT_THE_POSITION, ring_write
 
+PROMISE = "D34"
+
 
 def torn_records(c, flags, append, rounds=150):
     """Each round begins with a new file, so that one mount is its sole writer at first."""

@@ -5,6 +5,7 @@ from helpers.links import frozen
 from helpers.stores import within
 from helpers.users import ARTIST, OTHER, as_user
 
+PROMISE = "D7"
 ACCESS, DEFAULT = "system.posix_acl_access", "system.posix_acl_default"
 
 
@@ -18,7 +19,7 @@ def user_of(file, name=ACCESS):
     return struct.unpack_from("i", os.getxattr(file, name), 16)[0]
 
 
-@case(bug="W303")
+@case(bug="W303", promise="D4")
 def old_acl_is_shown_after_another_mounts_fsync(c):
     """B is writing the file, so A has no lease on what it reads of it."""
     writer = os.open(c.b + "/f", os.O_WRONLY | os.O_CREAT)
@@ -58,7 +59,7 @@ def dead_mount_shows_an_acl_beyond_its_lease(c):
         return "a dead mount gave an ACL that another had replaced and synced"
 
 
-@case(bug="W303")
+@case(bug="W303", promise="D44")
 def unleased_acls_make_the_kernel_ignore_a_new_mode_or_size(c):
     """Each check of permissions asks for the ACL, and the notice that keeps that out of the cache overtakes other answers."""
     put(c.b + "/f", b"")

@@ -5,6 +5,7 @@ from helpers.constants import PAGE, SHORT_LEASE
 from helpers.containers import Container, start_mount
 from helpers.processes import is_stopped, wait_until
 
+PROMISE = "N89"
 ONE_SERVER = ("--servers", "1", *SHORT_LEASE)
 
 
@@ -160,7 +161,7 @@ def mappings_outlive_a_killed_container(c):
         return old_pages(c, mount, lambda: tell_its_group("cgroup.kill"))
 
 
-@case(*ONE_SERVER, bug="W22")
+@case(*ONE_SERVER, bug="W22", promise="D40")
 def mapping_shows_old_bytes_beside_a_paused_container(c):
     with mount_in_a_control_group(c) as (mount, tell_its_group):
         put(c.b + "/f", b"o" * PAGE)

@@ -6,6 +6,8 @@ from helpers.links import frozen
 from helpers.renames import outcome
 from helpers.stores import within
 
+PROMISE = "D7"
+
 # Linux counts a timeout from when its thread runs (K24). This long after a look has returned, none can be left.
 BEYOND_A_READ_LEASE = 3
 LOOKS = {
@@ -36,7 +38,7 @@ def change_on_b(c):
     os.symlink("v2", d + "/next"), os.rename(d + "/next", d + "/link"), os.mkdir(d + "/sub")
 
 
-@case(*IN_MEMORY, small="1G", bug="W303")
+@case(*IN_MEMORY, small="1G", bug="W303", promise="D4")
 def healthy_mount_shows_old_names_or_attributes(c):
     unchanged = cached_on_a(c)
     change_on_b(c)

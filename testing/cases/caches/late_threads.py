@@ -3,6 +3,8 @@ import os, select, signal, time
 from harness import case, child, put, spin
 from helpers.processes import is_stopped, state_of, wait_until, wait_until_held_up
 
+PROMISE = "D4"
+
 
 def run_in_real_time(pid, core, priority):
     os.sched_setaffinity(pid, [core])

@@ -9,6 +9,7 @@ import ctypes, errno, hashlib, os, random, stat, struct
 from harness import case, libc, put
 from helpers.constants import IN_MEMORY, PAGE
 
+PROMISE = "D65"
 ROOT = (0, 0, [])
 USERS = [ROOT, ROOT, (1001, 1001, [2000]), (1002, 1002, [2000, 2001]), (1003, 2000, [])]
 ACLS = ["system.posix_acl_access", "system.posix_acl_default"]
@@ -236,7 +237,7 @@ def flip_a_bit(path):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, PAGE)[0] ^ 1]), PAGE)
 
 
-@case("--mounts", "3", *IN_MEMORY, small="1G", bug="W303")
+@case("--mounts", "3", *IN_MEMORY, small="1G", bug="W303", promise="none")
 def comparison_with_a_local_disk_misses_a_planted_error(c):
     plants = [(contents, flip_a_bit), (attributes, lambda it: os.truncate(it, PAGE)), (attributes, lambda it: os.chmod(it, 0o600)),
               (attributes, lambda it: os.utime(it, (7, 7))), (extended_attributes, lambda it: os.setxattr(it, "user.a", b"")), (names, os.unlink)]

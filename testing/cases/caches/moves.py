@@ -5,6 +5,8 @@ from helpers.files import by_sendfile
 from helpers.links import packets_lost
 from helpers.stores import within
 
+PROMISE = "B12"
+
 
 def move(c, path, server):
     assert c.baton("move", path, "--to", f"server-{server}") == 0

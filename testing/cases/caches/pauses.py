@@ -8,6 +8,8 @@ from helpers.processes import wait_until
 from helpers.shards import extra_mount
 from helpers.stores import within
 
+PROMISE = "N89"
+
 
 def beside_a_waiting_read(c, fault, writes_once_more):
     """The order in which Linux asks the two gates is settled by chance when a mount starts, so ten are tried."""
@@ -37,7 +39,7 @@ def gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read(c):
     return beside_a_waiting_read(c, cut_off, writes_once_more=True)
 
 
-@case(bug="W405")
+@case(bug="W405", promise="N90")
 def writer_that_was_silent_never_hears_of_a_new_reader(c):
     """B opens a log while its writer's mount is paused. All else happens after the pause."""
     writer, readers = os.open(c.a + "/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), []

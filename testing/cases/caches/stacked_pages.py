@@ -5,6 +5,8 @@ from harness import case, put, run
 from helpers.commands import beside
 from helpers.constants import PAGE
 
+PROMISE = "N89"
+
 
 def old_page_in_an_overlay(c, end):
     os.mkdir(c.b + "/tools"), put(c.b + "/tools/f", b"o" * PAGE)

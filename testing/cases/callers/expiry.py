@@ -6,6 +6,8 @@ from helpers.locks import Worker, another_mount, with_notices_that_take_no_lock
 from helpers.processes import has_ended, is_stopped, wait_until
 from helpers.starving import crowded_core, feed
 
+PROMISE = "D21"
+
 
 def behind_a_lock(c, call):
     """Eight calls begin in one directory of a mount that then expires. Returns how many of the successor's files they destroy."""
@@ -177,7 +179,7 @@ def call_that_waits_for_another_mount_outlives_an_expiry(c):
         return "an unlink that began before its mount expired, and then waited for another, removed its successor's file"
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="H32")
+@case("--servers", "1", "--write-lease", "6s", bug="H32", promise="D24")
 def program_that_computes_through_an_expiry_fails_its_next_call(c):
     """It makes no call and never sleeps, so only its stack shows that it is in none."""
     def job():
@@ -229,17 +231,17 @@ def new_calls_on_a_crowded_machine(c, has_used_the_mount):
         return "a call that began after its mount had learnt of its expiry failed"
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="H32", busy=True)
+@case("--servers", "1", "--write-lease", "6s", bug="H32", promise="D24", busy=True)
 def new_calls_wait_for_the_look_at_all_threads(c):
     return new_calls_on_a_crowded_machine(c, has_used_the_mount=True)
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="H32", busy=True, fails="sometimes")
+@case("--servers", "1", "--write-lease", "6s", bug="H32", promise="D24", busy=True, fails="sometimes")
 def first_call_of_an_older_process_fails_during_the_look(c):
     return new_calls_on_a_crowded_machine(c, has_used_the_mount=False)
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="K50")
+@case("--servers", "1", "--write-lease", "6s", bug="K50", promise="D19")
 def process_that_exits_with_a_lock_waits_for_all_of_an_outage(c):
     worker = Worker(c)
     worker.does("fcntl.lockf(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)")
@@ -250,7 +252,7 @@ def process_that_exits_with_a_lock_waits_for_all_of_an_outage(c):
         return "a process with a lock exited during an outage, and was still there long after its mount's lease had ended"
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="W45")
+@case("--servers", "1", "--write-lease", "6s", bug="W45", promise="D20")
 def descriptor_that_never_wrote_makes_its_mount_expire(c):
     idle = os.open(c.a + "/f", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     put(c.a + "/f", b"A")
@@ -264,7 +266,7 @@ def descriptor_that_never_wrote_makes_its_mount_expire(c):
         return "after a pause, an append missed what another mount had synced"
 
 
-@case(*SHORT_LEASE, *IN_MEMORY, small="1G", bug="W20")
+@case(*SHORT_LEASE, *IN_MEMORY, small="1G", bug="W20", promise="D20")
 def a_mount_with_no_claim_expires(c):
     """It has no lock, no unsynced write, and no open descriptor through which it has written."""
     put(c.a + "/old", b"x")

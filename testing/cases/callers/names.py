@@ -6,10 +6,11 @@ from helpers.locks import another_mount, with_notices_that_take_no_lock
 from helpers.processes import pauser
 from helpers.renames import paths_after_moves, wins_of_one_rename
 
+PROMISE = "D33"
 CLONE_FS = 0x200
 
 
-@case(bug="W9")
+@case(bug="W9", promise="D15")
 def rename_waits_for_its_own_lock(c):
     """Two mounts move two directories into each other and out again."""
     def tangle(root):
@@ -29,7 +30,7 @@ def rename_waits_for_its_own_lock(c):
             return f"with no fault, the rename of a directory took {took:.1f} s, and gave {error or 0}"
 
 
-@case(bug="W9")
+@case(bug="W9", promise="N97")
 def getcwd_of_an_idle_thread_lags(c):
     """It has a working directory of its own, which that of its process in /proc does not show."""
     def work():
@@ -39,7 +40,7 @@ def getcwd_of_an_idle_thread_lags(c):
     return ThreadPoolExecutor().submit(work).result()
 
 
-@case("--servers", "2", bug="W9")
+@case("--servers", "2", bug="W9", promise="N97")
 def walk_gives_up_on_a_lock(c, rest=0):
     """A removal has the old parent locked while it looks for what a frozen server has."""
     for it in ("wip/take", "wip/far", "final"):
@@ -57,12 +58,12 @@ def walk_gives_up_on_a_lock(c, rest=0):
         return ".. led to the old parent while a removal had that locked"
 
 
-@case("--servers", "2", bug="W9")
+@case("--servers", "2", bug="W9", promise="N97")
 def walk_from_an_idle_directory_gives_up_on_a_lock(c):
     return walk_gives_up_on_a_lock(c, 7)
 
 
-@case(bug="W41")
+@case(bug="W41", promise="D43")
 def rename_goes_by_an_old_tree_whose_shard_is_slow(c):
     """Only the directory that has moved is on that shard."""
     os.makedirs(c.b + "/old/shot/take")
@@ -124,7 +125,7 @@ def one_rename_by_io_uring_has_two_winners(c):
     return wins_of_one_rename(c, make, "doing/", rename_by_io_uring)
 
 
-@case("--servers", "1", "--mounts", "3", bug="W40")
+@case("--servers", "1", "--mounts", "3", bug="W40", promise="D4")
 def open_through_a_link_that_has_been_replaced(c):
     """The link and its file come from a directory that is locked, by a removal that waits for a frozen reader."""
     os.mkdir(c.b + "/else")
@@ -141,7 +142,7 @@ def open_through_a_link_that_has_been_replaced(c):
         return f"an open of a name that always existed gave {error}"
 
 
-@case(bug="W111")
+@case(bug="W111", promise="D4")
 def unlink_of_a_file_whose_other_name_is_being_replaced(c):
     """Mount B publishes each draft by a second link. Mount A removes a draft just as the next one replaces it."""
     def watch():
@@ -167,7 +168,7 @@ def unlink_of_a_file_whose_other_name_is_being_replaced(c):
             error_of(os.stat, c.a + "/saved/latest")
 
 
-@case(bug="W40")
+@case(bug="W40", promise="D4")
 def calls_reach_what_has_been_renamed(c):
     """Each finds a file by a new name, below two directories that have new names too. None may give ESTALE."""
     watches = libc.inotify_init()
@@ -197,12 +198,12 @@ def calls_on_new_names(c, meanwhile):
         return f"calls on names that another mount had just given failed so: {errors}"
 
 
-@case(bug="W42")
+@case(bug="W42", promise="D4")
 def calls_on_two_new_names(c):
     return calls_on_new_names(c, lambda rename: (rename(), time.sleep(3)))
 
 
-@case(bug="W42")
+@case(bug="W42", promise="D4")
 def calls_on_new_names_of_which_no_word_has_come(c):
     """The mount is told of no change to files that another mount has open for writing."""
     def meanwhile(rename):
@@ -213,7 +214,7 @@ def calls_on_new_names_of_which_no_word_has_come(c):
     return calls_on_new_names(c, meanwhile)
 
 
-@case(bug="W76")
+@case(bug="W76", promise="D4")
 def mkdir_onto_a_new_link_whose_attributes_are_slow(c):
     for n in range(3):
         put(f"{c.b}/old{n}", b""), os.link(f"{c.b}/old{n}", f"{c.b}/second{n}")
@@ -228,7 +229,7 @@ def mkdir_onto_a_new_link_whose_attributes_are_slow(c):
             return f"mkdir onto a name that another mount had linked gave {error}"
 
 
-@case("--servers", "1", bug="W42")
+@case("--servers", "1", bug="W42", promise="D4")
 def mkdir_onto_a_new_name_where_notices_take_no_lock(c):
     with_notices_that_take_no_lock(lambda: another_mount(c, "unshare", "--fork", "--kill-child"))
     put(c.a + "/draft", b""), os.rename(c.b + "/draft", c.b + "/final")
@@ -249,12 +250,12 @@ def caller_with_a_capability(c, root_of_the_chmod):
     os.close(kept)
 
 
-@case("--servers", "1", bug="W44")
+@case("--servers", "1", bug="W44", promise="D44")
 def caller_with_a_capability_is_refused_after_its_own_chmod(c):
     return caller_with_a_capability(c, c.a)
 
 
-@case("--servers", "1", bug="W44")
+@case("--servers", "1", bug="W44", promise="D44")
 def caller_with_a_capability_is_refused_after_another_mounts_chmod(c):
     return caller_with_a_capability(c, c.b)
 
@@ -264,7 +265,7 @@ def as_5001(*command, capable=True):
     return subprocess.run(["setpriv", "--reuid=5001", "--regid=5001", "--clear-groups", *capability, *command], capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"}).stderr
 
 
-@case("--servers", "1", bug="W44")
+@case("--servers", "1", bug="W44", promise="D44")
 def callers_are_judged_again_by_a_new_mode_or_acl(c):
     """The one with a capability gets through each time, and the one without never."""
     def close_by_an_acl(path, n):
@@ -282,7 +283,7 @@ def callers_are_judged_again_by_a_new_mode_or_acl(c):
                 return f"without a capability, mkdir in a closed directory gave {error!r}"
 
 
-@case("--servers", "1", bug="W44")
+@case("--servers", "1", bug="W44", promise="D44")
 def caller_with_a_capability_cannot_move_a_closed_directory(c):
     os.chdir(c.a), os.makedirs("x/d", 0o555), os.mkdir("y")
     if error := as_5001("mv", "x/d", "y/d"):

@@ -4,6 +4,7 @@ from harness import BATON, case, error_of, get, libc, put, run
 from helpers.constants import PAGE
 from helpers.containers import PRIVILEGED, Container, start_mount
 
+PROMISE = "D66"
 ONE_SERVER = ("--servers", "1")
 # A container's /dev has the devices that there were when it started.
 BARE_DEV = "mkdir /run/baton/dev; mount -t tmpfs none /run/baton/dev; cp -a /dev/fuse /dev/loop-control /dev/null /run/baton/dev; mount --bind /dev/shm /mnt; mount --move /run/baton/dev /dev; mkdir /dev/shm; mount --move /mnt /dev/shm"
@@ -30,7 +31,7 @@ def root_of_a_user_namespace_mounts(c):
     return refused(c, ["user namespace", "privileged container"], "unshare", "--map-root-user", "--mount")
 
 
-@case(*ONE_SERVER, bug="L11")
+@case(*ONE_SERVER, bug="L11", promise="D10")
 def root_without_a_capability_mounts(c):
     for it in ("sys_admin", "sys_ptrace", "dac_read_search", "dac_override", "fowner"):
         if wrong := refused(c, [f"lacks CAP_{it.upper()}:"], "setpriv", f"--bounding-set=-{it}"):
@@ -42,12 +43,12 @@ def mount_starts_without_a_loop_device(c):
     return refused(c, ["loop device", "modprobe loop"], "unshare", "--mount", "sh", "-ec", 'mount --bind /dev/null /dev/loop-control; exec "$@"', "-")
 
 
-@case(*ONE_SERVER, bug="L8")
+@case(*ONE_SERVER, bug="L8", promise="D10")
 def mount_starts_with_the_proc_of_another_pid_namespace(c):
     return refused(c, ["--mount-proc"], "unshare", "--pid", "--fork", "--kill-child")
 
 
-@case(*ONE_SERVER, bug="L8")
+@case(*ONE_SERVER, bug="L8", promise="D10")
 def mount_starts_without_stacks(c):
     """It is the first process of its own pid namespace, and its entry in /proc is covered."""
     return refused(c, ["/proc/thread-self/stack", "CONFIG_STACKTRACE"], *PRIVILEGED, "sh", "-ec", 'mount -t tmpfs none /proc/1; echo "NSpid: 1" > /proc/1/status; exec "$@"', "-")
@@ -60,7 +61,7 @@ def ordinary_work(root):
     return libc.syncfs(fd), get(root + "/shot/frame")
 
 
-@case(*ONE_SERVER, bug="K38")
+@case(*ONE_SERVER, bug="K38", promise="none")
 def privileged_container_fails_its_own_callers(c):
     """It has no node for its loop device, and a /proc that hides other users' processes."""
     container = Container(c, "mount -t tmpfs none /run/baton; mount -o remount,hidepid=2 /proc; " + BARE_DEV)
@@ -71,7 +72,7 @@ def privileged_container_fails_its_own_callers(c):
         return "a user's work in a privileged container went wrong"
 
 
-@case(*ONE_SERVER, bug="K38")
+@case(*ONE_SERVER, bug="K38", promise="none")
 def container_with_a_bind_mount_fails_its_callers(c):
     """It has namespaces of its own for pids, mounts and users, and only its bind mount is left."""
     os.mkdir(inner := c.dir + "/inner")
@@ -80,7 +81,7 @@ def container_with_a_bind_mount_fails_its_callers(c):
         return "work through a bind mount in a container went wrong"
 
 
-@case(*ONE_SERVER, bug="W40")
+@case(*ONE_SERVER, bug="W40", promise="N80")
 def unseen_caller_is_served(c):
     """Callers inside keep the kernel's caches warm, so that its calls get as far as they can."""
     os.makedirs(c.b + "/shot/empty"), put(c.b + "/shot/f", b"00"), put(c.b + "/shot/g", b"11")
@@ -102,7 +103,7 @@ def unseen_caller_is_served(c):
         return "a refused call was made"
 
 
-@case(*ONE_SERVER, bug="W42")
+@case(*ONE_SERVER, bug="W42", promise="N80")
 def kernel_shows_an_unseen_caller_what_is_stale(c):
     container = Container(c)
     for size in range(1, 20):
@@ -115,7 +116,7 @@ def kernel_shows_an_unseen_caller_what_is_stale(c):
                 return f"stat of {name} from outside gave {got}, and not {due}"
 
 
-@case(*ONE_SERVER, bug="W9")
+@case(*ONE_SERVER, bug="W9", promise="N80")
 def refusal_takes_a_working_directory_its_path(c):
     """Linux drops a name whose revalidation fails. One that the mount has just made is revalidated at each use."""
     container, (is_ready, ready), (wait, go) = Container(c), os.pipe(), os.pipe()
@@ -133,7 +134,7 @@ def refusal_takes_a_working_directory_its_path(c):
         return f"after a call from outside, a working directory inside was {path}"
 
 
-@case(*ONE_SERVER, bug="L10")
+@case(*ONE_SERVER, bug="L10", promise="N80")
 def unseen_caller_with_a_descriptor_writes_or_cannot_let_go(c):
     """It has been sent the descriptor, with a lock and an unsynced write, by a process inside that has ended."""
     put(c.b + "/f", b"0" * PAGE)

@@ -5,6 +5,7 @@ from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.processes import wait_until
 from helpers.stores import refuse_log
 
+PROMISE = "D31"
 MIB = 1 << 20
 
 
@@ -14,7 +15,7 @@ def zero_range(fd, offset, length):
         return errno.errorcode[ctypes.get_errno()]
 
 
-@case("--servers", "1", bug="L307")
+@case("--servers", "1", bug="L307", promise="D28")
 def zero_range_that_fails_erases_synced_bytes(c):
     """The volume is over its quota, and the range reaches past the file's end."""
     assert c.baton("volume", "create", "/show") == 0
@@ -59,7 +60,7 @@ def change_that_fails_as_the_log_is_refused_is_made_later(c):
             return f"the {when} {name} gave {error}, and {'was' if is_made else 'was not'} made"
 
 
-@case(*IN_MEMORY, small="200M", bug="U16")
+@case(*IN_MEMORY, small="200M", bug="U16", promise="D28")
 def synchronous_write_that_fails_is_made_later(c):
     """Each file is as good as new, so that its mount has the right to buffer when the store fills up."""
     old, new = b"o" * MIB, b"n" * MIB
@@ -76,7 +77,7 @@ def synchronous_write_that_fails_is_made_later(c):
             return f"{name} failed, and was made once the store had room"
 
 
-@case(*IN_MEMORY, small="200M", bug="U16", kernel="6.18")
+@case(*IN_MEMORY, small="200M", bug="U16", promise="D28", kernel="6.18")
 def synchronous_write_that_fails_beside_a_reader_is_made_later(c):
     os.write(fd := os.open(c.a + "/f", os.O_RDWR | os.O_CREAT | os.O_SYNC), b"o" * MIB)
     os.open(c.a + "/f", os.O_RDONLY)
@@ -87,7 +88,7 @@ def synchronous_write_that_fails_beside_a_reader_is_made_later(c):
         return f"a write gave {error}, and was made once the store had room"
 
 
-@case("--servers", "1", bug="L204")
+@case("--servers", "1", bug="L204", promise="D39")
 def synchronous_write_that_fails_discards_stores(c):
     assert c.baton("volume", "create", "/show", "--quota", "64KiB") == 0
     os.ftruncate(fd := os.open(c.a + "/show/f", os.O_RDWR | os.O_CREAT | os.O_SYNC), MIB)
@@ -98,7 +99,7 @@ def synchronous_write_that_fails_discards_stores(c):
         return f"after a write that failed, the mapping begins with {pages[:6]}, or the file with something else"
 
 
-@case(*IN_MEMORY, small="1G", bug="P301")
+@case(*IN_MEMORY, small="1G", bug="P301", promise="N29")
 def writes_into_a_hole_pass_the_quota_without_bound(c):
     assert c.baton("volume", "create", "/show", "--quota", "5MiB") == 0
     os.ftruncate(fd := os.open(c.a + "/show/cache", os.O_RDWR | os.O_CREAT), 100 * MIB)
@@ -111,7 +112,7 @@ def writes_into_a_hole_pass_the_quota_without_bound(c):
     assert wait_until(lambda: not error_of(os.pwrite, fd, b"x" * MIB, 99 * MIB)), "a write fails though there is room"
 
 
-@case(*SHORT_LEASE, bug="P460")
+@case(*SHORT_LEASE, bug="P460", promise="D26")
 def synchronous_rewrite_never_mends_an_incomplete_file(c):
     put(c.a + "/f", b"a" * 100)
     os.write(fd := os.open(c.a + "/f", os.O_WRONLY), b"b" * 100)

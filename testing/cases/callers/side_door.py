@@ -8,10 +8,11 @@ from helpers.mounts import another_mount
 from helpers.processes import pauser, soon, wait_until
 from helpers.starving import crowded_core, starved_in
 
+PROMISE = "N97"
 NOBODY = 65534
 
 
-@case(bug="W2")
+@case(bug="W2", promise="D35")
 def detached_mount_reads_zeros(c):
     put(c.b + "/f", b"o" * 10000)
     time.sleep(3)
@@ -33,7 +34,7 @@ def detached_mount_reads_zeros(c):
             return f"after another mount had cut the file to 100 bytes, read gave {len(got[0])}, {got[0].count(0)} of them zeros"
 
 
-@case("--servers", "1", bug="W38")
+@case("--servers", "1", bug="W38", promise="D44")
 def first_call_on_a_mount_meets_a_made_up_mode(c):
     """An ordinary user calls as soon as the mount is listed."""
     other, (hear, say) = c.dir + "/mnt/other", os.pipe()
@@ -70,7 +71,7 @@ def first_call(root, tell):
     os.write(tell, str(error_of(lambda: os.stat("f", dir_fd=root))).encode())
 
 
-@case("--servers", "1", bug="W38")
+@case("--servers", "1", bug="W38", promise="D44")
 def first_call_on_a_mount_that_is_slow_to_reach_its_root(c):
     """The mountpoint lies on a mount that is frozen. A change of the root overtakes the answer to the call."""
     os.mkdir(c.b + "/point"), put(c.b + "/f", b"")
@@ -98,12 +99,12 @@ def overtaken_call_on_a_detached_mount(c, mode, due):
         return f"a stat below a root of mode {mode:o} gave the error {got}"
 
 
-@case("--servers", "1", bug="W38", busy=True)
+@case("--servers", "1", bug="W38", promise="D44", busy=True)
 def first_call_on_a_detached_mount_is_let_in(c):
     return overtaken_call_on_a_detached_mount(c, 0o700, "EACCES")
 
 
-@case("--servers", "1", bug="W38", busy=True)
+@case("--servers", "1", bug="W38", promise="D44", busy=True)
 def first_call_on_a_detached_mount_is_kept_out(c):
     return overtaken_call_on_a_detached_mount(c, 0o755, "None")
 
@@ -132,7 +133,7 @@ def last_page_on_a_detached_mount(c, start, user):
         return f"after `umount -l` and another mount's truncate, {wrong}"
 
 
-@case("--servers", "1", bug="W36")
+@case("--servers", "1", bug="W36", promise="D1")
 def read_only_detached_mount_fails_at_the_last_page(c):
     return last_page_on_a_detached_mount(c, lambda: another_mount(c, "sh", "-c", 'exec "$@" -o ro', "-"), 0)
 
@@ -165,7 +166,7 @@ def moved_mount_cannot_follow(c):
     return mount_that_is_not_at_its_path(c, lambda: subprocess.check_call(["mount", "--move", c.a, path]))
 
 
-@case(*IN_MEMORY, small="1G", bug="W38")
+@case(*IN_MEMORY, small="1G", bug="W38", promise="D65")
 def mount_trusts_notices_that_take_no_lock(c):
     os.mkdir(path := c.dir + "/mnt/other")
     mounts = []
@@ -177,11 +178,11 @@ def mount_trusts_notices_that_take_no_lock(c):
         return "the mount lets such a kernel keep names, or `baton status` does not say that it keeps none"
 
 
-@case(*IN_MEMORY, small="1G", bug="W2")
+@case(*IN_MEMORY, small="1G", bug="W2", promise="D15")
 def reads_hang_on_a_detached_mount(c):
     return calls_that_hang_after_outages(c, is_detached=True)
 
 
-@case(*IN_MEMORY, small="1G", bug="W2")
+@case(*IN_MEMORY, small="1G", bug="W2", promise="D15")
 def reads_and_syncfs_hang_on_a_detached_mount(c):
     return calls_that_hang_after_outages(c, is_detached=True, syncs=True)

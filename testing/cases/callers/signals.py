@@ -5,8 +5,10 @@ from helpers.constants import IN_MEMORY
 from helpers.locks import another_writer
 from helpers.processes import ends, has_ended, is_stopped, pauser, wait_until
 
+PROMISE = "N94"
 
-@case("--servers", "1", bug="K38")
+
+@case("--servers", "1", bug="K38", promise="D19")
 def read_gets_eintr_with_no_signal(c):
     """Linux interrupts a thread to tell it of an event of its io_uring, here of the ring's end, as it does for a signal."""
     put(c.b + "/f", b"o" * 100)
@@ -31,7 +33,7 @@ def read_gets_eintr_with_no_signal(c):
     assert result[0] == 100
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="K38")
+@case("--servers", "1", "--write-lease", "6s", bug="K38", promise="D19")
 def change_fails_for_a_handled_signal_in_an_outage(c):
     os.mkdir(c.a + "/d"), os.chdir(c.a + "/d"), os.stat(".")
     hear, tell = os.pipe()
@@ -48,7 +50,7 @@ def change_fails_for_a_handled_signal_in_an_outage(c):
         return f"a change that waited for its server failed with {errno.errorcode[error]}, for a signal that was handled with SA_RESTART"
 
 
-@case("--servers", "1", bug="K38")
+@case("--servers", "1", bug="K38", promise="D19")
 def removal_fails_for_a_handled_signal_and_is_made(c):
     """Its mount stands still from before the answer until its patience has run out."""
     put(c.a + "/f", b"")
@@ -76,7 +78,7 @@ def take_a_name_that_is_no_text():
     libc.prctl(15, "отрисовка".encode())
 
 
-@case("--servers", "1", bug="L45")
+@case("--servers", "1", bug="L45", promise="D19")
 def killed_caller_whose_name_is_no_text(c):
     put(c.a + "/f", b"0"), os.stat(c.a + "/f")
     c.signal("server-0", signal.SIGSTOP)
@@ -88,7 +90,7 @@ def killed_caller_whose_name_is_no_text(c):
         return "a process whose name is no text was killed, and its mount did not see that"
 
 
-@case("--servers", "1", bug="H45")
+@case("--servers", "1", bug="H45", promise="D19")
 def fatal_signals_that_stay_pending_end_no_wait(c):
     """Linux makes no `SIGKILL` of one that dumps a core, or that follows one with a handler."""
     def job(name):
@@ -129,7 +131,7 @@ def fatal_signals_that_stay_pending_end_no_wait(c):
         return f"a truncate was made after its process had died of {', '.join(made)}"
 
 
-@case("--servers", "1", "--write-lease", "6s", bug="L45")
+@case("--servers", "1", "--write-lease", "6s", bug="L45", promise="N93")
 def holder_of_a_lost_lock_whose_name_is_no_text(c):
     """Its child is another user."""
     successor_puts = another_writer(c)
@@ -246,7 +248,7 @@ def killed_changes_that_have_reached_a_frozen_server(c):
         return "a change was made after its process had been killed and reaped"
 
 
-@case(*IN_MEMORY, small="1G", bug="H20")
+@case(*IN_MEMORY, small="1G", bug="H20", promise="D38")
 def a_signal_is_lost_and_its_process_cannot_be_killed(c):
     put(c.a + "/lock", b"")
     fcntl.flock(os.open(c.b + "/lock", os.O_RDWR), fcntl.LOCK_EX)

@@ -2,6 +2,8 @@
 import ctypes, mmap, os, struct, time
 from harness import CLONE_NEWNS, case, child, error_of, libc, put, run
 
+PROMISE = "B4"
+
 
 @case(bug="W23")
 def size_goes_back_during_a_truncate_after_an_expiry(c):
@@ -75,7 +77,7 @@ def differs_from_its_name_after_an_expiry(c, keep):
             return "its new mapping does not show a store into one that was made by name"
 
 
-@case("--servers", "1", "--mounts", "1", bug="K41")
+@case("--servers", "1", "--mounts", "1", bug="K41", promise="D24")
 def bind_mount_of_a_file_leads_to_its_old_inode(c):
     """The bind mount is in another mount namespace, as a container's is."""
     def bind(path):
@@ -90,7 +92,7 @@ def bind_mount_of_a_file_leads_to_its_old_inode(c):
         return f"a file was bound elsewhere before an expiry, and there {wrong}"
 
 
-@case("--servers", "1", "--mounts", "1", bug="K41")
+@case("--servers", "1", "--mounts", "1", bug="K41", promise="D24")
 def file_handle_leads_to_an_old_inode(c):
     def take_a_handle(path):
         handle = ctypes.create_string_buffer(struct.pack("I", 128), 136)

@@ -6,6 +6,8 @@ from helpers.files import appends_beside_short_ones, appends_that_are_left, open
 from helpers.mounts import another_mount, behind_a_frozen_mount
 from helpers.starving import crowded_core, feed, starved_in
 
+PROMISE = "D34"
+
 
 @case(bug="L12")
 def append_on_a_new_mount_overwrites_synced_appends(c):
@@ -13,7 +15,7 @@ def append_on_a_new_mount_overwrites_synced_appends(c):
     return appends_that_are_left(c, other, lambda fd, data: os.pwritev(fd, [data], 0, os.RWF_APPEND))
 
 
-@case(bug="K43")
+@case(bug="K43", promise="D19")
 def truncate_gets_eintr(c):
     fd = opened_on_a(c, os.O_WRONLY)
     if behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: libc.ftruncate(fd, ctypes.c_long(100))) != 0:
@@ -29,14 +31,14 @@ def append_lands_in_a_hole(c):
         return f"an append landed at {at}, in a file that had been synced with {1 << 20} bytes"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D19")
 def plain_write_gets_eintr(c):
     fd = opened_on_a(c, os.O_WRONLY)
     if behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B", 1000), lambda: libc.pwrite(fd, b"A" * 100, 100, ctypes.c_long(100))) != 100:
         return "a plain write failed, with no signal"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D35")
 def writes_land_right_when_they_are_made_again(c):
     """Python makes a call again after `EINTR`. The other mount writes further on, or cuts the file."""
     ours, ahead, cut = b"A" * 100, lambda it: os.pwrite(it, b"B", 1000), lambda it: os.ftruncate(it, 50)
@@ -49,12 +51,12 @@ def writes_land_right_when_they_are_made_again(c):
         os.close(fd)
 
 
-@case("--store", "{small}/store", small="1G", bug="W11")
+@case("--store", "{small}/store", small="1G", bug="W11", promise="N91")
 def long_append_on_a_new_mount_is_torn(c):
     return appends_beside_short_ones(c, another_mount(c), [b"a" * (8 << 20)])
 
 
-@case("--store", "{small}/store", small="1G", bug="L12")
+@case("--store", "{small}/store", small="1G", bug="L12", promise="N91")
 def long_append_overwrites_another(c):
     """The mount cannot see that the call is an append. A short count or an error would be honest."""
     other = another_mount(c)
@@ -90,7 +92,7 @@ def append_of_small_buffers_overwrites_another(c):
             return "a byte that was appended and synced is gone: another mount's append of 1024 buffers overwrote it"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D35")
 def writes_fail_though_they_take_turns(c):
     """Each begins where that mount's last one ended, as a later piece would. A few failures are excused, as for io_uring."""
     put(c.b + "/f", b"")
@@ -102,7 +104,7 @@ def writes_fail_though_they_take_turns(c):
         return f"{failed} of 600 writes failed, each of which began after another mount's had returned"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D35")
 def write_of_a_first_stripe_fails(c):
     """Two mounts each write their own part of a new file at once, as the ranks of a parallel job do. A stall of the mount excuses a few failures."""
     both, counts = threading.Barrier(2), []
@@ -134,7 +136,7 @@ def append_behind_a_starved_chmod_lands_in_a_hole(c):
         return f"an append landed at {at}, in a file that had been synced with {PAGE} bytes"
 
 
-@case(bug="L12")
+@case(bug="L12", promise="D35")
 def writes_that_take_turns_fail_beside_a_chmod(c):
     def disturb(path, link):
         while True:
@@ -152,7 +154,7 @@ def writes_that_take_turns_fail_beside_a_chmod(c):
             return f"a write that began after another mount's change had returned failed with {errno.errorcode[ctypes.get_errno()]}"
 
 
-@case("--servers", "1", bug="W74")
+@case("--servers", "1", bug="W74", promise="D35")
 def writer_fails_for_good_after_a_truncate(c):
     """As a log that is copied and cut. Each write begins where the last has ended, as the pieces of one call do."""
     for n in range(10):
@@ -170,7 +172,7 @@ def writev_on_a_new_mount_is_torn(c):
     return appends_beside_short_ones(c, another_mount(c), [b"a"] * 1024)
 
 
-@case("--store", "{small}/store", small="1G", bug="W11")
+@case("--store", "{small}/store", small="1G", bug="W11", promise="N91")
 def long_appends_on_a_new_mount_keep_others_out(c):
     """One follows another without a pause. The other mount must get its turn all the same."""
     put(c.b + "/log", b"")

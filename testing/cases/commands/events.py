@@ -6,6 +6,7 @@ from helpers.processes import wait_until
 from helpers.users import ARTIST, Turns, as_user, shared_folder
 from mounts.replacements import replace
 
+PROMISE = "N105"
 ONE = ("--servers", "1", "--mounts", "1")
 
 
@@ -147,7 +148,7 @@ def events_keep_to_credentials_and_refuse_bad_input(c):
     refused(c, "months", "volume", "set", "/ours", "--events", "1m"), refused(c, "no client", "limit", "nobody", "--requests", "5")
 
 
-@case("--servers", "2", "--write-lease", "6s", bug="R1941")
+@case("--servers", "2", "--write-lease", "6s", bug="R1941", promise="N106")
 def limited_flood_keeps_its_lease_through_a_takeover(c):
     shared_folder(c.a + "/d", 0o777)
     log, stop = os.open(c.a + "/d/log", os.O_WRONLY | os.O_CREAT), os.path.dirname(c.dir) + "/stop"

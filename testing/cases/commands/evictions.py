@@ -4,6 +4,8 @@ from harness import case, child, error_of, put
 from helpers.commands import begin, command, end_of, must
 from helpers.stores import stop
 
+PROMISE = "D57"
+
 
 @case("--servers", "1", "--write-lease", "120s", bug="W443")
 def evict_by_name_hits_the_successor_of_a_dead_mount(c):

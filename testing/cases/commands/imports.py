@@ -3,6 +3,7 @@ import glob, json, os, shutil, signal, struct, time
 from harness import case, get, put, run
 from helpers.commands import begin, beside, command, content, end_of, must, stop_once, stopped_midway
 
+PROMISE = "N41"
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 MIB = 1 << 20
 
@@ -28,7 +29,7 @@ def difference(source, copy):
     return f"the copy differs from its source, and has {os.listdir(copy)}" if run("diff", "-r", source, copy) else None
 
 
-@case("--servers", "1", bug="L305")
+@case("--servers", "1", bug="L305", promise="N40")
 def replacement_meets_a_quota(c):
     source = beside(c, "source")
     must(c, "volume", "create", "/show")
@@ -43,7 +44,7 @@ def replacement_meets_a_quota(c):
     return difference(source, c.b + "/show")
 
 
-@case(*SHORT_LEASE, bug="L305")
+@case(*SHORT_LEASE, bug="L305", promise="N40")
 def replacement_is_killed_and_its_source_shrinks(c):
     large((source := beside(c, "source")) + "/scene")
     os.mkdir(c.a + "/show"), put(c.a + "/show/scene", b"old")
@@ -65,7 +66,7 @@ def file_is_saved_while_its_namesake_is_imported(c):
         return f"the import ended with {status}, and left {os.listdir(c.b + '/show')}: {words}"
 
 
-@case(*SHORT_LEASE, bug="L306")
+@case(*SHORT_LEASE, bug="L306", promise="N39")
 def leftover_is_written_to_where_its_source_has_a_hole(c):
     large((source := beside(c, "source")) + "/scene", offset=MIB)
     kill(stopped_in_a_large_file(c, source))
@@ -76,7 +77,7 @@ def leftover_is_written_to_where_its_source_has_a_hole(c):
     return difference(source, c.b + "/show")
 
 
-@case(*SHORT_LEASE, bug="L306")
+@case(*SHORT_LEASE, bug="L306", promise="N40")
 def suspended_import_wakes_after_another_has_succeeded(c):
     large((source := beside(c, "source")) + "/scene")
     first = stopped_in_a_large_file(c, source)
@@ -88,7 +89,7 @@ def suspended_import_wakes_after_another_has_succeeded(c):
         return f"the first ended with {status}, and the edit reads {get(c.b + '/show/scene')[:10]}: {words}"
 
 
-@case("--servers", "1", bug="L306")
+@case("--servers", "1", bug="L306", promise="N40")
 def two_imports_write_into_one_file(c):
     large((source := beside(c, "source")) + "/scene")
     first, second = stopped_in_a_large_file(c, source, "--json"), begin(c, "import", source, "/show", "--json")
@@ -111,7 +112,7 @@ def new_hard_links_take_a_file_from_under_its_writer(c):
         return f"after a synced write, the file's names read {got}"
 
 
-@case("--servers", "1", bug="W444")
+@case("--servers", "1", bug="W444", promise="N37")
 def source_has_parted_two_names(c):
     put((source := beside(c, "source")) + "/v1", b"approved"), os.link(source + "/v1", source + "/v2")
     must(c, "import", source, "/show")
@@ -122,7 +123,7 @@ def source_has_parted_two_names(c):
         return "two files are one in the copy, and the import succeeded"
 
 
-@case("--servers", "1", bug="P447")
+@case("--servers", "1", bug="P447", promise="N37")
 def source_has_more_attributes_than_a_create_can(c):
     os.makedirs(c.a + "/source/shot"), put(c.a + "/source/frame", b"pixels")
     for name in ("shot", "frame"):
@@ -133,7 +134,7 @@ def source_has_more_attributes_than_a_create_can(c):
         return words
 
 
-@case("--servers", "1", bug="L475")
+@case("--servers", "1", bug="L475", promise="N44")
 def directory_is_moved_away_while_its_files_are_replaced(c):
     os.mkdir((source := beside(c, "source")) + "/current")
     fill = lambda word: [put(f"{source}/current/{n}", word) for n in range(800)]
@@ -153,7 +154,7 @@ def directory_is_moved_away_while_its_files_are_replaced(c):
         return f"{before} old files were moved out of the tree, {old('/archive')} are left, and the import ended with {status}"
 
 
-@case("--servers", "1", bug="W471")
+@case("--servers", "1", bug="W471", promise="N37")
 def two_imports_meet_different_names_of_a_file(c):
     source = beside(c, "source")
     os.mkdir(source + "/a"), os.mkdir(source + "/b"), os.mkdir(c.a + "/show")
@@ -174,7 +175,7 @@ def kill_among_many_files(c, source):
     kill(running)
 
 
-@case(*SHORT_LEASE, bug="P472")
+@case(*SHORT_LEASE, bug="P472", promise="N39")
 def import_is_killed_before_a_rename_and_its_source_changes(c):
     source = beside(c, "source")
     fill = lambda size: [put(f"{source}/{n}", os.urandom(size)) for n in range(900)]
@@ -205,7 +206,7 @@ def replacement_that_cannot_fit_keeps_the_volume_full(c):
         return f"the import ended with {status}, and left {os.listdir(c.b + '/show')}: {words}"
 
 
-@case(*SHORT_LEASE, bug="P473")
+@case(*SHORT_LEASE, bug="P473", promise="N39")
 def verified_files_of_a_killed_import_stay_doubtful(c):
     source = beside(c, "source")
     for n in range(900):
@@ -247,7 +248,7 @@ def import_into_a_new_volume_is_refused_for_its_mode(c):
     assert all(os.stat(c.b + "/show")[it] == os.stat(source)[it] for it in (0, 4, 5, 8))
 
 
-@case("--servers", "1", bug="S1205")
+@case("--servers", "1", bug="S1205", promise="N37")
 def second_import_gives_back_an_acl_that_was_taken_away(c):
     """There is no --replace. User 5001 is a vendor, whose rights an admin has ended in the copy."""
     entries = [(1, 7, -1), (2, 5, 5001), (4, 5, -1), (16, 5, -1), (32, 0, -1)]
@@ -259,7 +260,7 @@ def second_import_gives_back_an_acl_that_was_taken_away(c):
         return f"the vendor may read the directory again, and import exits with {status}: {words}"
 
 
-@case("--servers", "1", "--mounts", "1", bug="P1210")
+@case("--servers", "1", "--mounts", "1", bug="P1210", promise="N43")
 def exclude_with_a_slash_leaves_out_files_too(c):
     """To rsync, `cache/` means only directories of that name, and no link to one."""
     source = beside(c, "source")
@@ -269,7 +270,7 @@ def exclude_with_a_slash_leaves_out_files_too(c):
         return f"of a directory, a file and a link, {found} are imported"
 
 
-@case("--servers", "1", "--mounts", "1", small="8M", bug="P903")
+@case("--servers", "1", "--mounts", "1", small="8M", bug="P903", promise="N37")
 def import_changes_a_time_in_silence(c):
     os.mkdir(source := c.small + "/source"), put(source + "/f", b"x"), os.utime(source + "/f", (0, 10_000_000_000))
     if "2262" not in (words := must(c, "import", source, "baton:/show")):

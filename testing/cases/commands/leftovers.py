@@ -4,6 +4,7 @@ from harness import BATON, case, error_of, get, put, run
 from helpers.commands import must
 from helpers.locks import Worker, has_expired, kill_and_mount_again, succeed_it
 
+PROMISE = "N107"
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 
 
@@ -23,7 +24,7 @@ def child_of_a_failed_task_goes_on_under_its_lost_lock(c):
         return "`baton run` had ended a task that lost its lock, and that task's child overwrote what the next holder had synced"
 
 
-@case(*SHORT_LEASE, bug="L1309")
+@case(*SHORT_LEASE, bug="L1309", promise="N87")
 def mapping_from_before_an_upgrade_loses_stores_without_a_record(c):
     must(c, "down", c.dir), shutil.rmtree(c.dir), os.mkdir(c.dir)
     assert run("tar", "-xzf", os.path.dirname(__file__) + "/../../formats/stores/15.tar.gz", "-C", c.dir) == 0

@@ -3,6 +3,7 @@ import os, signal
 from harness import case, error_of, get, put
 from helpers.commands import beside, command, must
 
+PROMISE = "D26"
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 
 
@@ -25,7 +26,7 @@ def acknowledge_another_shot(c):
         return f"the frame of shot020 was published with {len(get(c.b + '/shot020/frame'))} bytes"
 
 
-@case(*SHORT_LEASE, bug="L640")
+@case(*SHORT_LEASE, bug="L640", promise="N88")
 def acknowledging_a_large_shot_clears_the_losses_of_another(c):
     source = beside(c, "source")
     for number in range(3000):
@@ -34,7 +35,7 @@ def acknowledging_a_large_shot_clears_the_losses_of_another(c):
     return acknowledge_another_shot(c)
 
 
-@case(*SHORT_LEASE, bug="L640")
+@case(*SHORT_LEASE, bug="L640", promise="N88")
 def acknowledging_a_shot_clears_a_file_that_was_only_born_there(c):
     os.mkdir(c.a + "/shot010"), os.mkdir(c.a + "/shot020"), put(c.a + "/shot010/scene", b"")
     os.rename(c.a + "/shot010/scene", c.a + "/shot020/frame.tmp")

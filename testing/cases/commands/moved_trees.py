@@ -3,6 +3,7 @@ import json, os, signal, time
 from harness import case
 from helpers.commands import begin, beside, end_of, must, stop_once
 
+PROMISE = "N44"
 FRAMES = 1000
 
 

@@ -3,6 +3,8 @@ import glob, os
 from harness import case, put, run
 from helpers.commands import beside, command, content, must
 
+PROMISE = "N43"
+
 
 @case("--servers", "1", "--mounts", "1", bug="W643", small="8M")
 def import_of_one_file_system_leaves_out_a_file_with_another_device(c):
@@ -16,7 +18,7 @@ def import_of_one_file_system_leaves_out_a_file_with_another_device(c):
         return f"the copy has {os.listdir(c.a + '/show')}: {words}"
 
 
-@case("--servers", "1", "--mounts", "1", bug="P648")
+@case("--servers", "1", "--mounts", "1", bug="P648", promise="N41")
 def import_replaces_a_file_that_has_lost_a_block(c):
     put((source := beside(c, "source")) + "/frame", data := os.urandom(100_000))
     must(c, "import", source, "/show")
@@ -28,7 +30,7 @@ def import_replaces_a_file_that_has_lost_a_block(c):
         return words
 
 
-@case("--servers", "1", bug="W645")
+@case("--servers", "1", bug="W645", promise="D5")
 def write_raises_an_mtime_that_was_clamped(c):
     put(scene := (source := beside(c, "source")) + "/imported", b"old"), os.utime(scene, (0, 10**10))
     must(c, "import", source, "/show")

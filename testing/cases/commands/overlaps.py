@@ -3,6 +3,8 @@ import os, time
 from harness import case, put, run
 from helpers.commands import begin, beside, command, content, end_of, must
 
+PROMISE = "N1"
+
 
 @case("--servers", "1", bug="H567")
 def source_of_an_import_has_a_mount_of_its_target(c):

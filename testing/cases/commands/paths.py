@@ -4,6 +4,7 @@ from harness import BATON, case, get, put, run
 from helpers.commands import begin, beside, command, content, end_of, must, stopped_midway
 from helpers.stores import mount, servers
 
+PROMISE = "N47"
 CONTAINER = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /run; exec "$@"', "-"]
 
 
@@ -93,7 +94,7 @@ def link_climbs_out_of_a_bind_mount(c):
         return words
 
 
-@case("--servers", "1", bug="L304")
+@case("--servers", "1", bug="L304", promise="N44")
 def directory_is_moved_away_while_rm_is_in_it(c):
     source = beside(c, "source")
     for shot in range(300):
@@ -111,7 +112,7 @@ def directory_is_moved_away_while_rm_is_in_it(c):
         return f"{before} files were moved out of the tree, and {left('')} are left: {words}"
 
 
-@case(bug="L304")
+@case(bug="L304", promise="N44")
 def directory_is_moved_while_a_frozen_rm_has_unanswered_requests(c):
     source = beside(c, "source")
     for frame in range(6000):
@@ -141,12 +142,12 @@ def removal_after_a_move(c, mount, new_name, removed):
     return lost(c.b + new_name + "/cache/frame") or (None if status else "rm succeeded")
 
 
-@case("--servers", "1", bug="L470")
+@case("--servers", "1", bug="L470", promise="N44")
 def local_disk_is_in_a_renamed_tree(c):
     return removal_after_a_move(c, ["-t", "tmpfs", "none"], "/v1", "/v1")
 
 
-@case("--servers", "1", bug="L470")
+@case("--servers", "1", bug="L470", promise="N44")
 def read_only_bind_mount_is_moved_into_the_tree(c):
     return removal_after_a_move(c, ["-o", "bind,ro", c.a + "/current/cache"], "/trash/v1", "/trash")
 
@@ -158,7 +159,7 @@ def rm_is_repeated_after_its_lookup_has_detached_a_mount(c):
     return lost(c.b + "/trash/v1/cache/frame")
 
 
-@case("--servers", "1", bug="P841")
+@case("--servers", "1", bug="P841", promise="N44")
 def rm_of_a_file_with_a_trailing_slash_removes_it(c):
     os.mkdir(c.a + "/shot"), os.symlink("shot", c.a + "/current"), put(c.a + "/frame", b"x")
     for path in (c.a + "/frame/", c.a + "/current/", "/frame/", "/current/"):

@@ -3,6 +3,8 @@ import os, subprocess
 from harness import BATON, case, put
 from helpers.lab import wait_for
 
+PROMISE = "N57"
+
 
 @case(bug="P605", fails="sometimes")
 def directory_renamed_under_a_pin_stays_on_its_old_server(c):

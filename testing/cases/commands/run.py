@@ -5,6 +5,7 @@ from helpers.commands import beside
 from helpers.processes import state_of, wait_until
 from helpers.users import ARTIST
 
+PROMISE = "N107"
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 
 

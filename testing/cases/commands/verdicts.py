@@ -6,6 +6,8 @@ from helpers.commands import begin, command, must, start_again_on
 from helpers.processes import wait_until
 from helpers.stores import frame, settle_on_pages, stop, up
 
+PROMISE = "N63"
+
 
 def fsck(c, *options):
     status, words = command(c, "fsck", "--json", *options)
@@ -16,7 +18,7 @@ def blocks(c):
     return glob.glob(c.dir + "/store/data/_*/i*")
 
 
-@case("--servers", "1", bug="W306")
+@case("--servers", "1", bug="W306", promise="N64")
 def snapshot_loses_a_block_of_a_file_that_is_not_freed_yet(c):
     must(c, "volume", "create", "/show"), put(c.a + "/show/frame", frame("f")), must(c, "snapshot", "create", "show@final")
     must(c, "rm", "/show/frame"), must(c, "fsck")
@@ -39,7 +41,7 @@ def fsck_while_the_logs_are_refused(c):
     return words if status else None
 
 
-@case("--store", "{small}/store", small="96m", bug="P302")
+@case("--store", "{small}/store", small="96m", bug="P302", promise="N45")
 def du_while_the_logs_are_refused(c):
     refuse_the_logs(c)
     status, words = command(c, "du", "/show", "--json")
@@ -73,7 +75,7 @@ def failure_to_check_is_no_damage(c):
             return f"fsck exits with {status}: {report}"
 
 
-@case("--mounts", "1", bug="U9")
+@case("--mounts", "1", bug="U9", promise="D61")
 def fsck_beside_moves_and_kills(c):
     for shot in range(4):
         os.mkdir(f"{c.a}/{shot}"), put(f"{c.a}/{shot}/frame", frame("f"))

@@ -4,6 +4,8 @@ from harness import BATON, case, get, put, run
 from helpers.commands import beside, command, must
 from helpers.stores import mount, servers
 
+PROMISE = "N47"
+
 
 def make_volume(c, name, *where):
     must(c, "volume", "create", name, *where), must(c, "snapshot", "create", name + "@final", *where)

@@ -6,6 +6,7 @@ from helpers.stores import mount, put_back, stop
 from keepers.older_stores import add_keepers
 from stores.gone_back import NO_CLUSTER, SERVES, backed_up, first_of, machine
 
+PROMISE = "D59"
 SERVED = "a machine that has never run with keepers serves a copy from before them, which lacks a synced file"
 
 

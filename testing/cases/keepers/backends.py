@@ -6,6 +6,8 @@ from helpers.keepers import WITH_KEEPERS, Load
 from helpers.lab import ALONE
 from keepers.processes import all_die, servers_die_with_keepers
 
+PROMISE = "D63"
+
 
 @case(*ALONE, bug="R1", busy=True)
 def takeovers_on_rados_and_s3(c):

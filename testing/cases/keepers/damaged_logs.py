@@ -4,6 +4,7 @@ from harness import case, put
 from helpers.commands import must
 from helpers.stores import settle_on_pages, within
 
+PROMISE = "D58"
 ONE = ("--servers", "1", "--mounts", "1", "--read-lease", "1s")
 
 

@@ -5,6 +5,8 @@ from helpers.commands import command, must
 from helpers.keepers import SERVERS, commits_through, status
 from helpers.stores import back_up, put_back
 
+PROMISE = "N58"
+
 
 @case("--store", "{dir}-store", bug="R1")
 def new_directory_for_a_store_whose_keepers_are_gone(c):

@@ -5,6 +5,8 @@ from helpers.commands import command, must
 from helpers.keepers import KEEPERS, SERVERS, Load, arguments_of, heal, kill, lose_disk, problems, ring, rot, status
 from helpers.lab import PATIENCE, start, wait_for
 
+PROMISE = "B15"
+
 
 def bad_disk_while_another_keeper_is_away(c, load, spoil):
     """Only keeper-2 is left to know the truth, and cannot prove that to anybody."""

@@ -7,6 +7,7 @@ from helpers.lab import start
 from helpers.links import dropping
 from keepers.members import start_keeper
 
+PROMISE = "B10"
 GROUP = 4242
 # By then a server that has come back has taken its shard home, if it is going to.
 HOMECOMING = 10

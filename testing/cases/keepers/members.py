@@ -5,6 +5,8 @@ from helpers.commands import command, must
 from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, problems, status
 from helpers.lab import PATIENCE, start, wait_for
 
+PROMISE = "N108"
+
 
 def start_keeper(c, name, port, machine=None):
     """As the guide does. Returns what `baton keepers add` takes."""
@@ -79,7 +81,7 @@ def spare_keeper(c):
     return load.symptom("after the dead keeper was removed") or load.end()
 
 
-@case(*WITHOUT_KEEPERS, bug="R1")
+@case(*WITHOUT_KEEPERS, bug="R1", promise="D59")
 def store_from_before_the_keepers(c):
     store = c.dir + "/store"
     must(c, "down", c.dir), shutil.copytree(store, store + ".old"), must(c, "up", c.dir, *WITH_KEEPERS)
@@ -90,7 +92,7 @@ def store_from_before_the_keepers(c):
         return f"on a store from before its keepers, `up` says: {words}"
 
 
-@case(bug="R1")
+@case(bug="R1", promise="N70")
 def backup_that_is_restored_twice_beside_running_keepers(c):
     store = c.dir + "/store"
     put(c.a + "/saved", b"old"), must(c, "down", c.dir), shutil.copytree(store, store + ".backup"), heal(c)

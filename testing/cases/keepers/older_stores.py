@@ -5,6 +5,8 @@ from helpers.lab import start, wait_for
 from helpers.stores import copy, mount, put_back, stop
 from stores.gone_back import NO_CLUSTER, SERVES, first_of, formatted, machine
 
+PROMISE = "D59"
+
 
 def add_keepers(c, store):
     for number, name in enumerate("abc"):

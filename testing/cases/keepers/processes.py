@@ -6,6 +6,8 @@ from helpers.keepers import KEEPERS, SERVERS, Load, commits_through, heal, kill,
 from helpers.lab import PATIENCE, wait_for
 from helpers.stores import replace_the_machines
 
+PROMISE = "B14"
+
 
 @case(bug="R1")
 def keepers_that_are_killed_and_frozen(c):

@@ -5,6 +5,7 @@ from helpers.keepers import kill, problems
 from helpers.lab import PATIENCE, wait_for
 from helpers.stores import said, stop_servers
 
+PROMISE = "D49"
 ONE = ("--servers", "1", "--mounts", "0", "--read-lease", "1s", "--tls")
 
 

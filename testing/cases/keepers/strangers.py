@@ -5,6 +5,7 @@ from helpers.commands import command, must
 from helpers.keepers import WITH_KEEPERS, arguments_of, kill, ring
 from helpers.shards import address
 
+PROMISE = "D46"
 SMALL = (*WITH_KEEPERS, "--servers", "1", "--mounts", "0")
 
 
@@ -27,7 +28,7 @@ def only_readers_of_the_store_call_keepers(c):
         return f"the operator sees: {words}"
 
 
-@case(*SMALL, bug="R1")
+@case(*SMALL, bug="R1", promise="N71")
 def keeper_that_must_not_start(c):
     """It says why, and leaves the ring as it is."""
     usual, path = arguments_of(c, "keeper-0"), ring(c, "keeper-0")

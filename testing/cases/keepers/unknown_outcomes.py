@@ -5,6 +5,8 @@ from helpers.keepers import KEEPERS, kill, ring
 from helpers.lab import PATIENCE, wait_for
 from helpers.stores import make_read_only, within
 
+PROMISE = "D31"
+
 
 @case("--servers", "1", "--mounts", "1", "--read-lease", "1s", bug="U16")
 def change_that_was_logged_as_its_server_died(c):

@@ -4,6 +4,7 @@ from harness import background, case, error_of, put
 from helpers.locks import LONG_LEASES
 from stores.slow import hold_up
 
+PROMISE = "N95"
 SIZE = 1 << 20
 
 
@@ -38,7 +39,7 @@ def flock_outlives_the_close_of_a_reader_of_one_page(c):
     return flock_outlives_its_close(c, 4096)
 
 
-@case(*LONG_LEASES, bug="H306")
+@case(*LONG_LEASES, bug="H306", promise="D17")
 def read_of_one_page_fails_because_its_lock_is_wanted(c):
     """It is no readahead, although a copy of its descriptor has been closed."""
     theirs, errors = textures_that_cannot_be_read(c, 1)[0], []

@@ -3,6 +3,7 @@ import json, os, signal, subprocess
 from harness import BATON, case, get
 from helpers.locks import Worker, kill_and_mount_again, lose_a_lock
 
+PROMISE = "N93"
 LEASE = ("--servers", "1", "--write-lease", "6s")
 
 

@@ -5,13 +5,15 @@ from helpers.constants import MNT_FORCE
 from helpers.locks import LONG_LEASES, Worker, another_mount, changes_behind_a_reader, kill_and_mount_again, mount_again
 from helpers.processes import wait_until
 
+PROMISE = "N93"
 
-@case(*LONG_LEASES, bug="L46")
+
+@case(*LONG_LEASES, bug="L46", promise="N94")
 def changes_outlast_the_lock_of_a_mount_that_is_stopped(c):
     return changes_behind_a_reader(c, fcntl.flock, lambda _: c.signal("mount-0", signal.SIGTERM))
 
 
-@case(*LONG_LEASES, bug="L46")
+@case(*LONG_LEASES, bug="L46", promise="N94")
 def changes_outlast_the_lock_of_a_mount_that_is_aborted(c):
     return changes_behind_a_reader(c, fcntl.lockf, lambda _: libc.umount2(c.a.encode(), MNT_FORCE))
 
@@ -157,7 +159,7 @@ def opener_is_taken_for_the_holder_of_a_dead_mounts_lock(c):
         return "a process that shared the lock of an open file description went on through the next mount"
 
 
-@case("--servers", "1", bug="S19")
+@case("--servers", "1", bug="S19", promise="N80")
 def anybody_can_forge_the_notes_of_a_mount_without_a_umask(c):
     fresh_run()
     os.umask(0), another_mount(c, "unshare", "--fork", "--kill-child")

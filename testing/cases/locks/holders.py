@@ -5,6 +5,8 @@ from helpers.constants import IN_MEMORY
 from helpers.locks import lock_files
 from helpers.processes import compiled, ends, has_ended
 
+PROMISE = "D37"
+
 
 @case(bug="W12")
 def lock_survives_a_close(c):
@@ -44,7 +46,7 @@ def lock_of_shared_descriptors_has_two_holders(c):
         return "another mount got an exclusive lock while a shared one was held"
 
 
-@case(bug="W12")
+@case(bug="W12", promise="N95")
 def flock_outlives_its_close(c):
     put(c.a + "/lock", b"")
     refused, theirs = 0, os.open(c.b + "/lock", os.O_RDONLY)
@@ -57,7 +59,7 @@ def flock_outlives_its_close(c):
         return f"{refused} of 1000 times, flock was refused after the holder's last close had returned"
 
 
-@case("--servers", "1", *IN_MEMORY, small="1G", bug="P304")
+@case("--servers", "1", *IN_MEMORY, small="1G", bug="P304", promise="none")
 def too_many_record_locks_give_efbig(c):
     fd = os.open(c.a + "/table", os.O_RDWR | os.O_CREAT)
     for record in range(4096):
@@ -74,7 +76,7 @@ def lock_on_a_directory_has_two_holders(c):
         return "two mounts have an exclusive flock on one directory"
 
 
-@case("--servers", "1", "--store", "{small}/store", small="1G", bug="H47")
+@case("--servers", "1", "--store", "{small}/store", small="1G", bug="H47", promise="none")
 def mount_with_many_locked_files_does_not_stop(c):
     lock_files(c, 15, 1000)
     pid = c.pid("mount-0")
@@ -88,7 +90,7 @@ def mount_with_many_locked_files_does_not_stop(c):
         return "a mount took more processor time to stop than to create and lock its 15,000 files"
 
 
-@case(*IN_MEMORY, small="1G", bug="H21")
+@case(*IN_MEMORY, small="1G", bug="H21", promise="D38")
 def two_flocks_become_exclusive(c):
     def upgrade(mount):
         fcntl.flock(fd := os.open(mount + "/lock", os.O_RDWR), fcntl.LOCK_SH)
@@ -100,7 +102,7 @@ def two_flocks_become_exclusive(c):
         return "two processes that turn a shared flock into an exclusive one wait for each other for ever"
 
 
-@case("--mounts", "3", bug="H26")
+@case("--mounts", "3", bug="H26", promise="D70")
 def waiter_that_has_fallen_silent_gets_a_whole_lease(c):
     """The third mount's write meets one silent writer after another, and both fell silent before it began."""
     def write(mount):

@@ -2,6 +2,8 @@
 import ctypes, errno, fcntl, os, signal, struct, time
 from harness import background, case, libc, put
 
+PROMISE = "D37"
+
 
 def range_lock(fd, command, mode):
     """The name of the errno, or None. Python's own call would hide an `EINTR`."""

@@ -7,6 +7,8 @@ from helpers.processes import wait_until
 from helpers.shards import directory, extra_mount
 from helpers.stores import refuse_log, within
 
+PROMISE = "N93"
+
 
 @case(*SHORT_LEASE, bug="L9")
 def holder_of_a_lost_lock_overwrites_its_successor(c):
@@ -19,12 +21,12 @@ def holder_of_a_lost_lock_overwrites_its_successor(c):
         return "a process that had lost its lock, and was never told, overwrote what the new holder had synced"
 
 
-@case(*LONG_LEASES, bug="L7")
+@case(*LONG_LEASES, bug="L7", promise="N94")
 def changes_outlast_the_lock_of_a_mount_that_is_evicted(c):
     return changes_behind_a_reader(c, fcntl.flock, lambda _: c.baton("evict", "mount-0"))
 
 
-@case("--servers", "1", "--write-lease", "6s", "--store", "{small}/store", small="256M", bug="H46")
+@case("--servers", "1", "--write-lease", "6s", "--store", "{small}/store", small="256M", bug="H46", promise="D24")
 def many_lost_locks_hold_up_other_processes(c):
     put(c.a + "/f", b"")
     lock_files(c, 1, 1500, fcntl.LOCK_SH)
@@ -190,7 +192,7 @@ def shell_takes_a_lost_lock_anew(c):
         return "a process that had lost its lock emptied the locked file"
 
 
-@case("--gateways", "1", bug="L7")
+@case("--gateways", "1", bug="L7", promise="D21")
 def truncate_after_an_eviction_for_not_flushing(c):
     # In a network of its own, one more mount gets a link that drops its large packets.
     assert c.baton("down", c.dir) == 0 and libc.unshare(0x40000000) == 0
@@ -225,7 +227,7 @@ def truncate_after_an_eviction_for_not_flushing(c):
         return f"an evicted mount cut a synced file from {before} bytes to {after}, after its lock had passed to another"
 
 
-@case(*IN_MEMORY, "--read-lease", "4s", small="256M", bug="L69", twin=True)
+@case(*IN_MEMORY, "--read-lease", "4s", small="256M", bug="L69", promise="N94", twin=True)
 def failed_change_that_is_made_after_its_lock_has_passed_on(c):
     """The lock is at another shard, whose log is taken. A shard accepts changes for half a read lease after the first refusal."""
     os.mkdir(c.a + "/locks")
@@ -247,7 +249,7 @@ def failed_change_that_is_made_after_its_lock_has_passed_on(c):
         return f"an unlink gave {outcome}, and was made after the lock's next holder had read the file"
 
 
-@case(*IN_MEMORY, "--servers", "2", "--read-lease", "10s", "--write-lease", "60s", small="256M", bug="L69", twin=True)
+@case(*IN_MEMORY, "--servers", "2", "--read-lease", "10s", "--write-lease", "60s", small="256M", bug="L69", promise="N94", twin=True)
 def failed_truncate_leaves_old_pages_to_the_locks_next_holder_on_its_mount(c):
     """They would go anyway after about 4 s, with the read lease."""
     os.mkdir(c.a + "/locks")

@@ -4,6 +4,7 @@ from harness import BATON, background, case, error_of, get, put
 from helpers.locks import Worker, address_of, has_expired, holder_of_a_lock, lose_a_lock, succeed_it
 from helpers.processes import is_stopped, wait_until
 
+PROMISE = "N93"
 LEASE = ("--servers", "1", "--write-lease", "6s")
 
 
@@ -63,7 +64,7 @@ def holder_of_a_frozen_mounts_lock_stores_through_a_mount_at_another_path(c):
     return stores_through_another_mount(c, signal.SIGSTOP, lambda: background(lambda: (time.sleep(3), c.signal("mount-0", signal.SIGCONT))))
 
 
-@case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L48")
+@case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L48", promise="N94")
 def call_that_waits_on_another_mount_outlasts_its_lock(c):
     """The holder's truncate waits for a writer that froze after the lock's mount, and so has the later lease."""
     loser = holder_of_a_lock(c, f"fd = os.open({beside(c) + '/job'!r}, os.O_WRONLY)")
@@ -91,12 +92,12 @@ def waits_through(c, end_the_lock):
         return "a truncate waited on another mount of its machine, and was made after its caller's lock had passed on"
 
 
-@case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L668")
+@case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L668", promise="N94")
 def evicted_mount_gives_up_a_lock_under_which_another_has_a_call_waiting(c):
     return waits_through(c, lambda: c.baton("evict", "mount-0"))
 
 
-@case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L48")
+@case("--servers", "1", "--mounts", "3", "--write-lease", "12s", bug="L48", promise="N94")
 def stopping_mount_gives_up_a_lock_under_which_another_has_a_call_waiting(c):
     return waits_through(c, lambda: c.signal("mount-0", signal.SIGTERM))
 
@@ -111,7 +112,7 @@ def orphan_goes_through_another_mount_before_its_own_hears_of_its_eviction(c):
         return f"a frozen mount was evicted, and on another a lock's holder and its helper got {errors} after the lock had passed on"
 
 
-@case("--servers", "1", "--read-lease", "8s", "--write-lease", "30s", bug="L48")
+@case("--servers", "1", "--read-lease", "8s", "--write-lease", "30s", bug="L48", promise="B9")
 def mount_loses_writes_because_another_has_lost_a_lock(c):
     """They stay in its buffer for half a read lease. It takes changes again once the holder has closed the file."""
     other, loser, artist = beside(c), holder_of_a_lock(c), Worker(c)
@@ -129,7 +130,7 @@ def mount_loses_writes_because_another_has_lost_a_lock(c):
     artist.does(f"put({other + '/job'!r}, b'A'); assert not libc.syncfs(os.open({other!r}, os.O_RDONLY))")
 
 
-@case(*LEASE, bug="L48")
+@case(*LEASE, bug="L48", promise="D17")
 def outage_of_the_servers_stops_a_machine_that_has_an_exclusive_lock(c):
     other, holder = beside(c), holder_of_a_lock(c)
     holder.does(f"fd = os.open({other + '/job'!r}, os.O_WRONLY); os.write(fd, b'1'); os.fsync(fd)")

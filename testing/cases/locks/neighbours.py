@@ -6,6 +6,7 @@ import json, os, signal, subprocess, time
 from harness import BATON, MNT_DETACH, background, case, get, libc, put
 from helpers.locks import LONG_LEASES, Worker, holder_of_a_lock, lose_a_lock, mount_again, succeed_it
 
+PROMISE = "N93"
 THREE_MOUNTS = ("--servers", "1", "--mounts", "3", "--write-lease", "6s")
 
 

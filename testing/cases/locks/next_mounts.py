@@ -5,6 +5,8 @@ from helpers.locks import Worker, has_expired, holder_of_a_lock, kill_and_mount_
 from helpers.processes import wait_until
 from locks.machines import LEASE, beside
 
+PROMISE = "N93"
+
 
 @case(*LEASE, bug="H1307")
 def lock_that_is_taken_anew_still_stops_the_machines_other_mount(c):
@@ -17,7 +19,7 @@ def lock_that_is_taken_anew_still_stops_the_machines_other_mount(c):
         return "a process has taken its lost lock anew on the next mount, and another mount of its machine still refuses all changes"
 
 
-@case(*LEASE, bug="H1308")
+@case(*LEASE, bug="H1308", promise="D15")
 def mount_never_ends_if_another_loses_a_lock_while_it_stops(c):
     """The other expires because this one ends with a lock. Tasks go on working on it meanwhile."""
     def log():

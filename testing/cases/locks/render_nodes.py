@@ -5,6 +5,7 @@ from helpers.commands import must
 from helpers.locks import Worker, kill_and_mount_again, lose_a_lock
 from helpers.processes import wait_until
 
+PROMISE = "N93"
 LEASE = ("--servers", "1", "--write-lease", "6s")
 KILLING = (*LEASE, "--mount-options", "kill_lock_holders")
 

@@ -3,6 +3,7 @@ import errno, mmap, os
 from harness import case, error_of, get, put
 from helpers.constants import PAGE
 
+PROMISE = "D39"
 SMALL_STORE = ("--store", "{small}/store")
 
 
@@ -51,7 +52,7 @@ def failed_write_discards_stores(c):
     return writes_over_stores_on_a_full_store(c, [])
 
 
-@case(*SMALL_STORE, small="200M", bug="H25", fails="sometimes")
+@case(*SMALL_STORE, small="200M", bug="H25", promise="D31", fails="sometimes")
 def mapping_loses_its_pages_while_the_log_is_refused(c):
     assert not (verdict := writes_over_stores_on_a_full_store(c, faults := [])), verdict
     if faults:

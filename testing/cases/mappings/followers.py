@@ -7,6 +7,8 @@ import time
 from harness import case, child, put
 from helpers.constants import PAGE
 
+PROMISE = "D40"
+
 
 def rounds(most):
     """A busy machine plays fewer."""
@@ -30,7 +32,7 @@ def mapping_lags_behind_a_write_that_has_returned(c):
             return f"write {number} had returned, and another mount's mapping showed write {seen}"
 
 
-@case(bug="K37", busy=True, fails="sometimes")
+@case(bug="K37", promise="D1", busy=True, fails="sometimes")
 def reader_that_is_interrupted_at_the_end_of_a_growing_file_gets_zeros(c):
     """The readers share a core, so that they interrupt each other. The window is a few instructions wide."""
     def follow():

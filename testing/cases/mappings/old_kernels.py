@@ -3,6 +3,8 @@ import mmap, os
 from harness import case, error_of, get, put, sql
 from helpers.constants import PAGE
 
+PROMISE = "D64"
+
 
 @case("--servers", "1", "--mount-options", "loose_mappings,ring_pages", bug="K10", kernel="6.1")
 def only_mappings_that_could_be_stored_into_are_refused(c):

@@ -3,6 +3,7 @@ import contextlib, ctypes, itertools, mmap, os, random, signal, time
 from concurrent.futures import ThreadPoolExecutor
 from harness import case, child, error_of, libc, put
 
+PROMISE = "N96"
 PAGE, FAR = 4096, 1 << 36
 SECONDS = 12
 LEASES = ("--mounts", "3", "--read-lease", "500ms", "--write-lease")

@@ -3,6 +3,7 @@ import json, mmap, os
 from harness import case, child
 from helpers.commands import must
 
+PROMISE = "N29"
 MIB = 1 << 20
 
 

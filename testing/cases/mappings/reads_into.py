@@ -5,6 +5,7 @@ from helpers.constants import PAGE
 from helpers.files import address_of, mapped
 from helpers.rings import ring_read
 
+PROMISE = "D9"
 MAP_32BIT = 0x40
 
 
@@ -99,7 +100,7 @@ def libaio():
     return submit
 
 
-@case(bug="L14")
+@case(bug="L14", promise="N90")
 def libaio_beside_a_file_with_the_same_number_elsewhere(c):
     """Two clusters number their files alike."""
     other = Cluster(c.dir + "/other")
@@ -160,7 +161,7 @@ def read_by_a_32_bit_call_into_a_mapping(c):
     })
 
 
-@case(bug="L14")
+@case(bug="L14", promise="N92")
 def read_by_io_uring_into_a_mapping(c):
     """The mount cannot see where the buffer is, so an error is honest."""
     size = 16 << 20
@@ -174,7 +175,7 @@ def read_by_io_uring_into_a_mapping(c):
             return f"io_uring put {count} bytes into a shared mapping, msync returned 0, and the file has {left} of them"
 
 
-@case(bug="L14")
+@case(bug="L14", promise="N92")
 def read_by_io_uring_beside_a_mapping_fails(c):
     """Its buffer is private, and the mapping has just been stored into."""
     put(c.a + "/source", b"source"), put(c.a + "/array", bytes(PAGE))
@@ -188,7 +189,7 @@ def read_by_io_uring_beside_a_mapping_fails(c):
         return "the stores beside those reads are not in the file"
 
 
-@case("--mounts", "3", "--read-lease", "4s", "--write-lease", "120s", bug="L14")
+@case("--mounts", "3", "--read-lease", "4s", "--write-lease", "120s", bug="L14", promise="N94")
 def killed_read_into_a_mapping_stores_nothing_later(c):
     """The read waits for one frozen mount and loses its page, and the page's fetch then waits for another."""
     put(c.a + "/source", b"S" * PAGE), put(c.a + "/array", bytes(2 * PAGE))

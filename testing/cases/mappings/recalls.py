@@ -6,6 +6,8 @@ from helpers.files import mapped, send
 from helpers.processes import is_stopped, wait_until
 from helpers.stores import commits, within
 
+PROMISE = "D15"
+
 
 @case(bug="H55")
 def write_beside_a_mount_that_maps_and_truncates(c):
@@ -105,7 +107,7 @@ def two_mounts_that_store_hold_up_an_fsync(c):
         return f"with no fault, a write with its fsync or a link took {max(waits):.0f} s"
 
 
-@case("--servers", "1", bug="H24")
+@case("--servers", "1", bug="H24", promise="none")
 def pages_with_many_stores_share_their_commits(c):
     size = 256 * PAGE
     put(c.a + "/f", bytes(size + 1))
@@ -160,7 +162,7 @@ def every_cached_read_beside_a_descriptor_that_could_be_mapped_passes_a_dead_wri
         assert os.read(heard, PAGE) == b"1" * PAGE
 
 
-@case("--write-lease", "120s", bug="H25")
+@case("--write-lease", "120s", bug="H25", promise="D34")
 def frozen_writer_that_a_mapping_has_passed_carries_on_at_the_true_end(c):
     put(c.a + "/f", b"0" * PAGE)
     os.write(log := os.open(c.a + "/f", os.O_WRONLY | os.O_APPEND), b"a"), os.fsync(log)
@@ -181,7 +183,7 @@ def frozen_writer_that_a_mapping_has_passed_carries_on_at_the_true_end(c):
         return f"the file began with {data[:1]} and ended with {data[PAGE:]}"
 
 
-@case("--write-lease", "6s", bug="H25")
+@case("--write-lease", "6s", bug="H25", promise="D20")
 def first_call_after_a_freeze_fails_only_if_a_store_is_lost(c):
     for has_stored in (False, True):
         put(c.b + "/f", b"0" * PAGE), put(c.b + "/other", b"")
@@ -199,7 +201,7 @@ def first_call_after_a_freeze_fails_only_if_a_store_is_lost(c):
         pages.close()
 
 
-@case("--write-lease", "6s", bug="H25")
+@case("--write-lease", "6s", bug="H25", promise="D20")
 def mount_that_has_only_loaded_from_a_mapping_expires(c):
     put(c.b + "/f", b"0" * PAGE)
     fd = os.open(c.a + "/f", os.O_RDWR)
@@ -210,7 +212,7 @@ def mount_that_has_only_loaded_from_a_mapping_expires(c):
         return f"a mount that had written and locked nothing was frozen, and its next write gave {error}"
 
 
-@case("--store", "{small}/store", small="200M", bug="H25", fails="sometimes")
+@case("--store", "{small}/store", small="200M", bug="H25", promise="D31", fails="sometimes")
 def sendfile_beside_such_a_descriptor_on_a_full_store(c):
     wait, go = os.pipe()
 

@@ -7,6 +7,7 @@ from helpers.files import by_sendfile, mapped, size_without_sync
 from helpers.processes import pauser, soon
 from helpers.starving import crowded_core, feed, starved_in
 
+PROMISE = "D9"
 ZERO_RANGE = 0x10
 
 
@@ -106,7 +107,7 @@ def starved_fsync_from_outside_loses_stores_beside_a_write_that_waits(c):
     return verdict
 
 
-@case("--mounts", "3", bug="L70", kernel="6.12")
+@case("--mounts", "3", bug="L70", promise="D15", kernel="6.12")
 def take_back_waits_for_a_lock_whose_holder_holds_nothing_back(c):
     put(c.a + "/f", b"o" * PAGE), os.chown(c.a + "/f", 1000, 1000), os.chmod(c.a + "/f", 0o640)
     ours, theirs = os.open(c.a + "/f", os.O_RDWR), os.open(c.b + "/f", os.O_WRONLY)
@@ -146,17 +147,17 @@ def behind_a_late_punch(c, offset, length):
         return f"after a punch, another mount's synced W and a stored S, the mapping and the file had {left}"
 
 
-@case("--servers", "1", bug="L30", busy=True)
+@case("--servers", "1", bug="L30", promise="D35", busy=True)
 def starved_punch_puts_zeros_over_a_later_synced_write(c):
     return behind_a_late_punch(c, 100, 100)
 
 
-@case("--servers", "1", bug="L30", busy=True)
+@case("--servers", "1", bug="L30", promise="D35", busy=True)
 def starved_punch_throws_a_later_store_away(c):
     return behind_a_late_punch(c, 0, PAGE)
 
 
-@case("--servers", "1", "--mounts", "3", bug="W32")
+@case("--servers", "1", "--mounts", "3", bug="W32", promise="D40")
 def punch_returns_before_a_slow_mount_has_caught_up(c):
     """That mount stands still for less than a read lease. Meanwhile a third asks for the right to buffer."""
     put(c.a + "/f", b"o" * PAGE)
@@ -169,7 +170,7 @@ def punch_returns_before_a_slow_mount_has_caught_up(c):
         return f"after a fallocate had zeroed a byte and made the size {PAGE + 100}, another mount's mapping and sendfile showed {seen}"
 
 
-@case("--servers", "1", bug="W32")
+@case("--servers", "1", bug="W32", promise="D15")
 def punch_and_a_fetch_on_another_mount_wait_for_each_other(c):
     """There is no fault. The fetch needs the right to buffer, and the punch keeps that until the fetch's mount has caught up."""
     put(c.a + "/f", b"o" * PAGE)
@@ -200,17 +201,17 @@ def behind_a_late_copy(c, flags, length, is_made):
         return f"beside a copy, another mount synced a W and then an S was stored, and the mapping and the file had {left}"
 
 
-@case("--servers", "1", bug="L30", busy=True)
+@case("--servers", "1", bug="L30", promise="D39", busy=True)
 def starved_copy_throws_a_later_store_away(c):
     return behind_a_late_copy(c, os.O_RDWR, PAGE, lambda data: True)
 
 
-@case("--servers", "1", bug="L30", busy=True)
+@case("--servers", "1", bug="L30", promise="D39", busy=True)
 def starved_copy_throws_away_a_store_through_a_newer_descriptor(c):
     return behind_a_late_copy(c, os.O_WRONLY, 10, lambda data: b"c" in data)
 
 
-@case("--servers", "1", bug="L11", busy=True)
+@case("--servers", "1", bug="L11", promise="B4", busy=True)
 def size_goes_ahead_of_a_chmod_that_is_starved_for_long(c):
     """A mapping that reaches as far as `fstat` has said gets SIGBUS if the size goes back."""
     core = crowded_core(96)
@@ -226,7 +227,7 @@ def size_goes_ahead_of_a_chmod_that_is_starved_for_long(c):
             return f"after fstat had shown {2 * PAGE} bytes, the kernel went back to {size}"
 
 
-@case(bug="K63", busy=True, fails="sometimes")
+@case(bug="K63", promise="B10", busy=True, fails="sometimes")
 def starved_close_holds_up_syncfs(c):
     put(c.a + "/f", b"o" * PAGE)
     core, pages, top = crowded_core(), mapped(c.a + "/f", PAGE), os.open(c.a, os.O_RDONLY)
@@ -240,7 +241,7 @@ def starved_close_holds_up_syncfs(c):
         return "with no fault, syncfs waited for over 3 s for another process's close"
 
 
-@case(bug="H34")
+@case(bug="H34", promise="D15")
 def zero_range_beside_a_fetch_and_another_mounts_truncate(c, last_page=3 * PAGE):
     """There is no fault. No truncate reaches the byte that is loaded."""
     put(c.b + "/f", bytes(last_page + PAGE))
@@ -263,6 +264,6 @@ def zero_range_beside_a_fetch_and_another_mounts_truncate(c, last_page=3 * PAGE)
     assert os.waitpid(loader, os.WNOHANG)[0] == os.waitpid(truncator, os.WNOHANG)[0] == 0, "a load or a truncate failed"
 
 
-@case(bug="H34")
+@case(bug="H34", promise="D15")
 def zero_range_in_the_last_page_beside_such_a_truncate(c):
     return zero_range_beside_a_fetch_and_another_mounts_truncate(c, last_page=0)

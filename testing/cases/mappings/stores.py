@@ -6,6 +6,7 @@ from helpers.files import address_of, mapped, send
 from helpers.processes import pauser
 from helpers.shards import freeze_a_reader
 
+PROMISE = "N96"
 MAP_FIXED = 0x10
 MREMAP_TO = 3
 
@@ -54,7 +55,7 @@ def store_of_a_paused_mount_undoes_a_synced_write(c):
         return f"{left} of 100 synced bytes are left: an older store of a mount that stood still for 4 s replaced them"
 
 
-@case("--mounts", "3", "--store", "{small}/store", small="200M", bug="W14")
+@case("--mounts", "3", "--store", "{small}/store", small="200M", bug="W14", promise="D39")
 def readers_miss_kept_stores(c):
     third, (wait, go) = c.dir + "/mnt/2", os.pipe()
 
@@ -86,7 +87,7 @@ def readers_miss_kept_stores(c):
         return "3 s after munmap had returned and the store had room again, a read missed the mapping's stores"
 
 
-@case(bug="W17")
+@case(bug="W17", promise="D9")
 def every_sync_of_a_part_covers_all_stores(c):
     size = 12 * PAGE
 
@@ -259,7 +260,7 @@ def mapping_through_a_stacked_file_system_keeps_its_stores(c):
                 return "a store through a file system that is stacked on the mount was lost"
 
 
-@case(bug="L31")
+@case(bug="L31", promise="D9")
 def msync_of_a_part_of_a_file_that_has_grown(c):
     """Nothing has asked for the new size."""
     libc.mmap.restype = ctypes.c_void_p
@@ -275,7 +276,7 @@ def msync_of_a_part_of_a_file_that_has_grown(c):
             return f"after a {way}, msync of the first page returned 0, and a store into the second was lost with the mount"
 
 
-@case("--servers", "1", "--mounts", "3", bug="L32")
+@case("--servers", "1", "--mounts", "3", bug="L32", promise="D9")
 def killed_write_takes_a_later_store_with_it(c):
     """The write has been made, and is waiting for a frozen mount to catch up."""
     for name in "abc":
@@ -297,7 +298,7 @@ def killed_write_takes_a_later_store_with_it(c):
         os.close(frozen), os.close(third)
 
 
-@case(bug="W17")
+@case(bug="W17", promise="D39")
 def read_sees_its_own_mounts_store_beside_syncfs(c):
     size, end = 24000, time.time() + 5
     put(c.a + "/f", bytes(16 * PAGE))
@@ -380,7 +381,7 @@ def old_stores_undo_synced_writes_with_no_fault(c):
         return f"{undone} of {len(synced)} files that were overwritten and synced hold what another mount had stored two seconds before"
 
 
-@case(*SHORT_LEASE, *IN_MEMORY, small="1G", bug="W17")
+@case(*SHORT_LEASE, *IN_MEMORY, small="1G", bug="W17", promise="D9")
 def osync_write_leaves_out_stores_into_a_mapping(c):
     put(c.a + "/f", bytes(50_000))
     pages = mmap.mmap(fd := os.open(c.a + "/f", os.O_RDWR | os.O_SYNC), 50_000)

@@ -6,6 +6,8 @@ from helpers.files import by_sendfile
 from helpers.mounts import another_mount
 from helpers.processes import forbid_call, is_stopped, wait_until, wait_until_held_up
 
+PROMISE = "D9"
+
 # So that nothing acts for a mount that is frozen for a moment.
 LONG_LEASES = ("--servers", "1", "--read-lease", "8s", "--write-lease", "60s")
 
@@ -15,7 +17,7 @@ def freeze(c, name):
     assert wait_until(lambda: is_stopped(c.pid(name)))
 
 
-@case(bug="W308")
+@case(bug="W308", promise="D39")
 def stores_beyond_the_end_fill_a_hole(c):
     """A program uses the rest of its last page as scratch space, and then writes further on."""
     for offset in (2000, 9000):
@@ -68,7 +70,7 @@ def read_from_another_mount_into_a_mapping_is_lost(c):
         return "a read into a mapping and msync both succeeded, and the file lacks those bytes"
 
 
-@case(*LONG_LEASES, bug="K11", kernel="6.18")
+@case(*LONG_LEASES, bug="K11", promise="D39", kernel="6.18")
 def write_from_a_mapping_of_its_own_first_page_finds_old_bytes(c):
     """It is held up at its second buffer, which is on B. Its first page is looked at and dropped meanwhile."""
     put(c.a + "/f", b"o" * 3 * PAGE), put(c.b + "/buffer", b"w" * PAGE)

@@ -4,6 +4,8 @@ from harness import busy_core, case, child, error_of, get, libc, put, threads_of
 from helpers.constants import IN_MEMORY, SHORT_LEASE
 from helpers.files import mapping
 
+PROMISE = "D10"
+
 
 
 @case(*SHORT_LEASE, bug="L15", kernel="6.1")
@@ -16,7 +18,7 @@ def syncfs_after_the_mounts_death(c):
         return f"a later syncfs on a dead mount returned 0, and {left} of 100000 bytes are left"
 
 
-@case("--write-lease", "6s", bug="W25")
+@case("--write-lease", "6s", bug="W25", promise="D26")
 def acknowledged_loss_fails_a_later_syncfs(c):
     put(c.a + "/f", bytes(4096))
     for path in [c.a, c.a + "/f"]:
@@ -105,7 +107,7 @@ def syncfs_aborts_the_mount(c):
             return f"with no fault, the mount's process aborted after {seconds + 1} s of writes and syncfs"
 
 
-@case(*IN_MEMORY, "--write-lease", "6s", small="1G", bug="W16")
+@case(*IN_MEMORY, "--write-lease", "6s", small="1G", bug="W16", promise="D25")
 def fsync_hides_a_loss_beside_any_locked_file(c):
     put(c.a + "/store", b"This is no SQLite database.")
     log = os.open(c.a + "/store-wal", os.O_WRONLY | os.O_CREAT)

@@ -4,8 +4,10 @@ from harness import case, child, error_of, put, threads_of
 from helpers.constants import IN_MEMORY, PAGE, SHORT_LEASE
 from helpers.processes import wait_until
 
+PROMISE = "none"
 
-@case("--servers", "1", *SHORT_LEASE, bug="H224", fails="sometimes")
+
+@case("--servers", "1", *SHORT_LEASE, bug="H224", promise="D22", fails="sometimes")
 def mapping_whose_stores_were_all_synced_gets_sigbus(c):
     put(c.a + "/f", bytes(PAGE))
     page = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), PAGE)

@@ -2,6 +2,8 @@
 import os, signal, time
 from harness import Cluster, background, case, put, run
 
+PROMISE = "D15"
+
 
 @case("--servers", "1", "--mounts", "1", bug="H427")
 def cache_directory_that_hangs_holds_reads(c):

@@ -5,6 +5,8 @@ from helpers.locks import address_of
 from helpers.processes import wait_until
 from helpers.stores import mount, servers
 
+PROMISE = "N47"
+
 
 def output_of(*arguments):
     return subprocess.run([BATON, *arguments], capture_output=True, text=True, timeout=60).stdout
@@ -27,7 +29,7 @@ def one_mount_inside_another(c):
         return f"after a loss on the inner mount, `losses` said {said!r}"
 
 
-@case("--servers", "1", bug="H43")
+@case("--servers", "1", bug="H43", promise="D15")
 def mount_is_named_by_a_path_through_itself(c):
     os.mkdir(path := c.dir + "/mnt/film")
     subprocess.Popen([BATON, "mount", address_of(c), "../film"], cwd=path)
@@ -37,7 +39,7 @@ def mount_is_named_by_a_path_through_itself(c):
         return "a mount that was started in its own mountpoint, as ../film, never answered"
 
 
-@case("--servers", "1", bug="H43")
+@case("--servers", "1", bug="H43", promise="D15")
 def mount_is_named_by_a_link_through_itself(c):
     os.mkdir(path := c.dir + "/mnt/film"), os.symlink("mnt/film/../film", link := c.dir + "/link")
     subprocess.Popen([BATON, "mount", address_of(c), link])
@@ -46,7 +48,7 @@ def mount_is_named_by_a_link_through_itself(c):
         return "a mount whose mountpoint was named by a link to film/../film never answered"
 
 
-@case("--servers", "1", "--mounts", "0", "--tls", bug="W108")
+@case("--servers", "1", "--mounts", "0", "--tls", bug="W108", promise="N99")
 def second_mount_with_another_credential_or_other_options(c):
     os.makedirs(path := c.dir + "/mnt/node")
 
@@ -60,7 +62,7 @@ def second_mount_with_another_credential_or_other_options(c):
         return "a second mount with another credential or other options succeeded, and changed nothing"
 
 
-@case("--servers", "1", "--mounts", "0", "--tls", bug="W108")
+@case("--servers", "1", "--mounts", "0", "--tls", bug="W108", promise="N99")
 def credential_from_a_pipe(c):
     os.makedirs(c.dir + "/mnt", exist_ok=True)
     assert c.baton("credential", "issue", c.dir, "farm", "--role", "read-write", "--output", pem := c.dir + "/farm.pem") == 0

@@ -9,6 +9,7 @@ from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
 from helpers.stores import start
 
+PROMISE = "D26"
 FRAME = os.urandom(100_000)
 
 
@@ -75,7 +76,7 @@ def acknowledged_loss_still_fails_its_node(c):
         return "another mount has acknowledged the loss, and every syncfs on the first still fails"
 
 
-@case(*SHORT_LEASE, "--mount-options", "sync_close", bug="H1003")
+@case(*SHORT_LEASE, "--mount-options", "sync_close", bug="H1003", promise="D25")
 def one_lost_line_of_a_log_stops_the_tasks_of_a_node(c):
     put(c.a + "/log", b"first try\n")
     for fault in (crash, expire):
@@ -91,7 +92,7 @@ def one_lost_line_of_a_log_stops_the_tasks_of_a_node(c):
         assert error_of(os.fsync, idle) == error_of(os.rename, c.a + "/log", c.a + "/old") == "EIO" and not syncs(c.a)
 
 
-@case(*SHORT_LEASE, bug="W1004")
+@case(*SHORT_LEASE, bug="W1004", promise="D25")
 def next_mount_calls_a_whole_file_lost(c):
     for number, commit in enumerate([os.fstat, lambda _: get(c.b + "/1")]):
         commit(written(f"{c.a}/{number}", FRAME))
@@ -117,7 +118,7 @@ def inherited_loss_outlasts_the_rewriting_of_every_lost_byte(c):
         return f"every lost byte has been written again, and fsync gives {error}"
 
 
-@case(*SHORT_LEASE, bug="W1007")
+@case(*SHORT_LEASE, bug="W1007", promise="D25")
 def healthy_mount_inherits_the_loss_of_another_containers(c):
     """It is at the same path in another mount namespace, and on the same machine. So it refuses the file, but nothing else."""
     servers = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
@@ -148,7 +149,7 @@ def many_lost_tiles_are_not_mended_one_by_one(c):
         return f"twenty lost tiles have been written again, and fsync gives {error}"
 
 
-@case("--write-lease", "600s", bug="H1003")
+@case("--write-lease", "600s", bug="H1003", promise="D15")
 def new_task_waits_out_the_write_lease_of_its_nodes_dead_mount(c):
     """One log has a line in the buffer. The other has none, but the mount still has the right to buffer."""
     put(c.a + "/log", b"begun\n"), put(c.a + "/synced", b"begun\n")

@@ -10,6 +10,7 @@ from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
 from helpers.stores import mount, said, within
 
+PROMISE = "D25"
 NEW = b"n" * 100_000
 
 
@@ -167,17 +168,17 @@ def is_mended_by(c, mend):
         return f"afterwards only these succeed: {working}"
 
 
-@case(*SHORT_LEASE, bug="L600")
+@case(*SHORT_LEASE, bug="L600", promise="D26")
 def inherited_loss_ends_when_another_mount_makes_the_file_anew(c):
     return is_mended_by(c, lambda: put(c.b + "/shot/new", NEW))
 
 
-@case(*SHORT_LEASE, bug="L600")
+@case(*SHORT_LEASE, bug="L600", promise="D26")
 def inherited_loss_ends_when_its_bytes_are_written_again(c):
     return is_mended_by(c, lambda: os.write(os.open(c.a + "/shot/new", os.O_WRONLY), NEW))
 
 
-@case(*SHORT_LEASE, bug="L600")
+@case(*SHORT_LEASE, bug="L600", promise="D26")
 def inherited_loss_stays_acknowledged_through_another_crash(c):
     def acknowledge_and_crash():
         # The command gives up on a mount that is slow, or does not listen yet.

@@ -9,6 +9,8 @@ from helpers.constants import SHORT_LEASE
 from helpers.processes import wait_until
 from helpers.stores import said
 
+PROMISE = "N87"
+
 
 def others(c, path, *flags):
     """The state of each file that other mounts have left, by its path."""

@@ -4,6 +4,7 @@ from harness import case, error_of, get, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.rings import ring_write
 
+PROMISE = "D26"
 UMOUNT_HELPER = os.path.join(os.path.dirname(__file__), "../../../packaging/umount.baton")
 HEADER, LOST, RECORD = b"clean\n", b"this is lost\n", b"a new record\n"
 APPENDS = {
@@ -57,7 +58,7 @@ def short_write_at_the_lost_offset_mends_nothing(c):
         return f"the lost bytes were written again where they had been, but fsync gives {error}"
 
 
-@case(*SHORT_LEASE, bug="U4")
+@case(*SHORT_LEASE, bug="U4", promise="D25")
 def fsync_of_a_locked_database_hides_a_lost_write(c):
     database = sqlite3.connect(c.a + "/db", isolation_level=None)
     database.executescript("create table shots(name); pragma locking_mode=exclusive; insert into shots values('first')")

@@ -6,6 +6,7 @@ from helpers.locks import kill_and_mount_again
 from helpers.processes import wait_until
 from helpers.stores import mount, servers, start
 
+PROMISE = "N109"
 ONE_SERVER = ("--servers", "1")
 
 

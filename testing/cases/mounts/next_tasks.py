@@ -4,6 +4,7 @@ from harness import BATON, background, case, error_of, get, put, run, sql
 from helpers.commands import beside
 from helpers.locks import Worker, kill_and_mount_again
 
+PROMISE = "D27"
 SHORT_LEASE = ("--servers", "1", "--read-lease", "4s", "--write-lease", "12s")
 # Those of a dead mount last a write lease.
 AWAIT_LOCKS = "pragma busy_timeout=80000; "
@@ -60,7 +61,7 @@ def next_sqlite_dies_on_the_shared_memory_of_an_idle_one(c):
         return f"just after a mount's crash, a new SQLite on that machine fails, and says: {said[0]}"
 
 
-@case(*SHORT_LEASE, bug="L1304", fails="always")
+@case(*SHORT_LEASE, bug="L1304", promise="D25", fails="always")
 def tar_packs_a_frame_that_has_lost_all_its_bytes(c):
     os.mkdir(c.a + "/shot")
     lose_a_write(c, "/shot/frame", os.O_CREAT)
@@ -75,7 +76,7 @@ def append(path, how):
     return error_of(os.write, fd, b"line\n") or error_of(os.fsync, fd) or error_of(os.close, fd)
 
 
-@case(*SHORT_LEASE, bug="H1305")
+@case(*SHORT_LEASE, bug="H1305", promise="D25")
 def log_is_continued_only_by_those_that_open_it_to_append(c):
     put(log := c.a + "/log", b"begun\n")
     lose_a_write(c, "/log", os.O_APPEND)
@@ -102,13 +103,13 @@ def seconds_of_a_new_task(c, script, retry="true"):
     return time.time() - began
 
 
-@case("--servers", "1", bug="P1306")
+@case("--servers", "1", bug="P1306", promise="D15")
 def retry_of_one_frame_holds_up_the_new_tasks_of_its_shot(c):
     if (seconds := seconds_of_a_new_task(c, "echo pixels >shot/2", retry="echo pixels >shot/1")) > 10:
         return f"a new task took {seconds:.0f} s to write a new frame, beside the retry of one that a crash had interrupted"
 
 
-@case("--servers", "1", "--write-lease", "600s", bug="P1306")
+@case("--servers", "1", "--write-lease", "600s", bug="P1306", promise="D15")
 def retry_waits_a_write_lease_for_a_frame_that_was_only_created(c):
     Worker(c).does(f"fd = os.open({c.a + '/frame'!r}, os.O_WRONLY | os.O_CREAT)")
     kill_and_mount_again(c)
@@ -116,7 +117,7 @@ def retry_waits_a_write_lease_for_a_frame_that_was_only_created(c):
         return f"the retry ends with {status}"
 
 
-@case("--servers", "1", bug="P1306")
+@case("--servers", "1", bug="P1306", promise="D15")
 def new_task_waits_a_write_lease_to_append_to_its_nodes_log(c):
     if (seconds := seconds_of_a_new_task(c, "echo begun >>log")) > 10:
         return f"after a crash, a new task took {seconds:.0f} s to add a line to a log"

@@ -3,6 +3,7 @@ import json, os, signal, subprocess
 from harness import BATON, case, error_of, get, put, run
 from helpers.stores import mount, servers
 
+PROMISE = "N99"
 ALONE = ("--servers", "1", "--mounts", "0")
 
 
@@ -29,7 +30,7 @@ def mount_by_its_type(c, name, options):
     return None if run("mount", "-t", "baton", servers(c)[0], path, "-o", f"{options},log={c.dir}/log/{name}.log") else path
 
 
-@case("--mounts", "1", bug="W208")
+@case("--mounts", "1", bug="W208", promise="N33")
 def path_after_the_servers_is_ignored(c):
     """As one writes it for CephFS or NFS. To refuse that is right too."""
     os.makedirs(c.a + "/shows/alpha")
@@ -37,7 +38,7 @@ def path_after_the_servers_is_ignored(c):
         return f"SERVERS:/shows mounted the whole file system, which holds {os.listdir(node)}"
 
 
-@case("--servers", "1", "--mounts", "1", bug="W208")
+@case("--servers", "1", "--mounts", "1", bug="W208", promise="N33")
 def malformed_address_is_skipped_if_another_answers(c):
     good = servers(c)[0]
     assert run(BATON, "status", "--cluster", f"{good},127.0.0.1:1") == 0, "a server that is down is no mistake"
@@ -49,7 +50,7 @@ def malformed_address_is_skipped_if_another_answers(c):
             return f"a mount took the address {bad!r}"
 
 
-@case(*ALONE, bug="W208")
+@case(*ALONE, bug="W208", promise="none")
 def server_advertises_what_nobody_can_dial(c):
     for command in ("server", "gateway"):
         for bad in ("127.0.0.1", "127.0.0.1:0", "127.0.0.1:1:/shows"):
@@ -57,7 +58,7 @@ def server_advertises_what_nobody_can_dial(c):
                 return f"a {command} told everybody to find it at {bad}"
 
 
-@case(*ALONE, bug="W208")
+@case(*ALONE, bug="W208", promise="N61")
 def write_lease_of_a_month(c):
     for number, leases in enumerate(["--write-lease 1M", "--write-lease 30days", "--read-lease 1h --write-lease 2h"]):
         if run(BATON, "format", f"{c.dir}/other-{number}", *leases.split()) == 0:
@@ -89,7 +90,7 @@ def usual_fstab_options_are_refused(c):
         return "`mount --fake` failed, or mounted"
 
 
-@case("--servers", "1", "--mounts", "1", "--write-lease", "6s", "--mount-options", "buffer_names", bug="E201")
+@case("--servers", "1", "--mounts", "1", "--write-lease", "6s", "--mount-options", "buffer_names", bug="E201", promise="N84")
 def sync_and_nosymfollow_are_taken_and_not_obeyed(c):
     put(c.a + "/target", b""), os.symlink("target", c.a + "/link")
     assert (node := mount(c, "node", servers(c)[0], "-o", "sync,nosymfollow,buffer_names")), "they are refused"
@@ -104,7 +105,7 @@ def sync_and_nosymfollow_are_taken_and_not_obeyed(c):
         return "a mount with `sync` died, and lost changes that had returned"
 
 
-@case(*ALONE, small="1m", bug="E202")
+@case(*ALONE, small="1m", bug="E202", promise="none")
 def background_mount_keeps_its_callers_directory_busy(c):
     os.makedirs(path := c.dir + "/mnt/node")
     relative = ["../cluster/mnt/node", "--cache-dir", "../cache", "--file-handles", "../handles", "--log", "../cluster/log/node.log"]
@@ -116,7 +117,7 @@ def background_mount_keeps_its_callers_directory_busy(c):
         return "relative paths were not taken from where `mount` was typed"
 
 
-@case(*ALONE, small="1G", bug="E203")
+@case(*ALONE, small="1G", bug="E203", promise="none")
 def updatedb_walks_the_file_system(c):
     root = install_the_package(c)
     assert (node := mount_by_its_type(c, "node", "defaults"))
@@ -201,7 +202,7 @@ def second_mount_with_another_credential_from_a_pipe(c):
         return "a second mount with another credential from a pipe succeeded, and changed nothing"
 
 
-@case("--servers", "2", "--mounts", "1", bug="W95")
+@case("--servers", "2", "--mounts", "1", bug="W95", promise="N47")
 def path_that_climbs_from_a_link_names_another_directory(c):
     """The link is the root itself, so `..` leaves the mount and the path comes back to `shot`."""
     os.mkdir(c.a + "/shot"), os.makedirs(c.a + "/0/shot"), os.symlink(".", c.a + "/here")
@@ -217,7 +218,7 @@ def remount_without_a_helper_succeeds_and_changes_nothing(c):
         return "a remount with a credential that does not exist succeeded"
 
 
-@case("--servers", "1", "--mounts", "1", bug="H1102")
+@case("--servers", "1", "--mounts", "1", bug="H1102", promise="none")
 def df_of_local_disks_waits_for_a_stuck_mount(c):
     if f" {c.a}\n".encode() in subprocess.check_output(["df", "--local", "--type", "fuseblk.baton", "--type", "tmpfs"]):
         return "`df -l` takes the mount for a local disk, and so asks it"

@@ -3,6 +3,8 @@ import os
 from harness import BATON, case, error_of, put, run
 from helpers.stores import servers
 
+PROMISE = "N99"
+
 
 @case("--servers", "1", "--mounts", "0", bug="P446")
 def remount_that_repeats_the_options_of_fstab(c):

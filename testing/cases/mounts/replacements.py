@@ -9,6 +9,7 @@ from mounts.options import install_the_package
 from mounts.restarts import FRAME, Tasks, mounts_at
 from names.removals import open_until_freed
 
+PROMISE = "N110"
 ONE_SERVER = ("--servers", "1")
 MNT_FORCE, SYS_EXIT = 1, 60
 
@@ -96,12 +97,12 @@ def synced_and_killed(c):
     return libc.syncfs(old) == 0 and "a sync succeeds after the death of the new process"
 
 
-@case(*ONE_SERVER, "--write-lease", "6s", bug="R1660")
+@case(*ONE_SERVER, "--write-lease", "6s", bug="R1660", promise="D10")
 def sync_misses_writes_after_a_replacement(c):
     return synced_and_killed(c)
 
 
-@case(*ONE_SERVER, bug="R1660", kernel="6.1")
+@case(*ONE_SERVER, bug="R1660", promise="D10", kernel="6.1")
 def sync_misses_writes_after_a_replacement_on_an_old_kernel(c):
     return synced_and_killed(c)
 
@@ -314,7 +315,7 @@ def upgrade_of_the_package_leaves_the_old_mount(c):
         return f"an upgrade has ended with {upgrade.returncode}, replaced {are_new}, and said {upgrade.stderr!r}"
 
 
-@case(*ONE_SERVER, bug="R1660")
+@case(*ONE_SERVER, bug="R1660", promise="N59")
 def down_loses_the_writes_of_a_replacement(c):
     replace(c)
     assert end(c, "mount-0") and c.baton("up", c.dir) == 0

@@ -5,6 +5,8 @@ from helpers.lab import append_and_sync, ask, create, outcome, restart_with
 from helpers.locks import another_mount
 from helpers.processes import wait_until
 
+PROMISE = "N62"
+
 
 def while_files_pile_up(c, use, count=100_000, seconds=155):
     """Has `use` applied to more and more open files. Returns what befell a program beside them that syncs a file of its own."""
@@ -83,7 +85,7 @@ int pthread_create(void *thread, void *how, void *work, void *with) {
 """
 
 
-@case("--mounts", "0", bug="H52")
+@case("--mounts", "0", bug="H52", promise="D17")
 def machine_has_no_thread_to_spare(c):
     """As for a moment under a limit on tasks that a mount shares with a job."""
     def work(file):
@@ -99,13 +101,13 @@ def machine_has_no_thread_to_spare(c):
         return f"no thread could be started for 3 s, and a program's call {wrong}"
 
 
-@case("--store", "{small}/store", small="2G", bug="H3", busy=True)
+@case("--store", "{small}/store", small="2G", bug="H3", promise="B10", busy=True)
 def many_files_open_for_writing(c):
     if wrong := while_files_pile_up(c, lambda fd: os.write(fd, b"x")):
         return f"with no fault, an fsync of one byte {wrong}"
 
 
-@case("--servers", "1", bug="H48")
+@case("--servers", "1", bug="H48", promise="D15")
 def fetches_need_the_threads_that_wait_for_them(c):
     """Mount A is led to believe that it may have few threads, so that three dozen files do what takes thousands."""
     def work(number, path, step):

@@ -3,6 +3,7 @@ import configparser, contextlib, itertools, json, os, random, signal, subprocess
 from harness import BATON, CLONE_NEWNS, background, case, child, error_of, get, libc, put, run
 from helpers.processes import wait_until
 
+PROMISE = "N109"
 ONE_SERVER = ("--servers", "1")
 FRAME = random.Random(1).randbytes(10_000)
 UNIT = os.path.join(os.path.dirname(__file__), "../../../packaging/baton-mount@.service")

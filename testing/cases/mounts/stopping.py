@@ -7,6 +7,8 @@ from helpers.processes import ends, wait_until
 from helpers.stores import frame, shown, up, within
 from mounts.mending import lose_appends
 
+PROMISE = "D75"
+
 
 @case("--servers", "1", bug="H23", kernel="6.1")
 def mount_killed_with_its_watchdog_hangs_its_callers(c):
@@ -28,7 +30,7 @@ def mount_killed_with_its_watchdog_hangs_its_callers(c):
         return "20 s after its mount was killed, a stat has neither failed nor returned"
 
 
-@case(*SHORT_LEASE, bug="K40")
+@case(*SHORT_LEASE, bug="K40", promise="D26")
 def umount_succeeds_after_a_loss(c):
     put(c.a + "/f", b""), lose_appends(c, "f")
     put(c.b + "/f", b"the successor's")
@@ -110,7 +112,7 @@ def signal_servers(c, which):
         c.signal(f"server-{n}", which)
 
 
-@case(*IN_MEMORY, "--mounts", "1", "--mount-options", "cache_dir={small}/cache", small="2G", bug="H5")
+@case(*IN_MEMORY, "--mounts", "1", "--mount-options", "cache_dir={small}/cache", small="2G", bug="H5", promise="D17")
 def many_reads_in_an_outage_hang_the_mount(c):
     def restart():
         c.baton("down", c.dir)
@@ -152,7 +154,7 @@ def mount_that_crashes_in_an_outage_hangs_its_callers(c):
         return "20 s after its mount crashed, a stat has neither failed nor returned"
 
 
-@case(*IN_MEMORY, small="1G", bug="L21")
+@case(*IN_MEMORY, small="1G", bug="L21", promise="D10")
 def sigterm_after_a_lazy_unmount(c):
     page = mapping(c.a + "/f", 4096)
     assert run("umount", "-l", c.a) == 0
@@ -163,7 +165,7 @@ def sigterm_after_a_lazy_unmount(c):
         return "a mount that was told to stop after `umount -l` exited without storing what it held"
 
 
-@case(*IN_MEMORY, small="1G", bug="L21")
+@case(*IN_MEMORY, small="1G", bug="L21", promise="D10")
 def sigterm_unmounts_the_next_mount(c):
     old, address = c.pid("mount-0"), get(f"/proc/{c.pid('mount-0')}/cmdline").split(b"\0")[2]
     put(c.a + "/f", b"x"), os.open(c.a + "/f", os.O_RDONLY)
@@ -179,7 +181,7 @@ def sigterm_unmounts_the_next_mount(c):
         return "the process of a detached mount was told to stop, and unmounted the new mount in its place"
 
 
-@case(*SHORT_LEASE, "--store", "{dir}/meta,data={small}/data", small="64M", bug="L22")
+@case(*SHORT_LEASE, "--store", "{dir}/meta,data={small}/data", small="64M", bug="L22", promise="N59")
 def down_with_kept_writes(c):
     fd = os.open(c.a + "/frame", os.O_WRONLY | os.O_CREAT)
     c.fill()
@@ -192,7 +194,7 @@ def down_with_kept_writes(c):
             return f"`baton down` exited with 0, and a file that was written and closed before it has {shown(left)}"
 
 
-@case(*SHORT_LEASE, "--store", "{dir}/meta,data={small}/data", small="64M", bug="L22")
+@case(*SHORT_LEASE, "--store", "{dir}/meta,data={small}/data", small="64M", bug="L22", promise="N59")
 def down_names_what_it_cannot_save_and_saves_it_later(c):
     fd = os.open(c.a + "/frame", os.O_WRONLY | os.O_CREAT)
     c.fill()

@@ -4,6 +4,7 @@ from harness import BATON, MNT_DETACH, background, case, demote, get, libc, put,
 from helpers.processes import is_stopped, wait_until
 from mounts.mending import lose_appends
 
+PROMISE = "D26"
 LEASE = ("--servers", "1", "--write-lease", "6s")
 
 
@@ -42,7 +43,7 @@ def umount_succeeds_before_the_mount_knows_of_its_loss(c):
         return "umount succeeded on a mount that was frozen, and had lost a write"
 
 
-@case("--read-lease", "20s", "--write-lease", "200s", bug="H893")
+@case("--read-lease", "20s", "--write-lease", "200s", bug="H893", promise="D15")
 def lease_outlives_an_unmount(c):
     """Half of the threads give way to the rest, so the one that drops a link can overtake the one that has queued its goodbye."""
     put(c.a + "/f", b""), os.mkdir(path := c.dir + "/mnt/brief")

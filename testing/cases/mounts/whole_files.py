@@ -5,6 +5,7 @@ from helpers.commands import must
 from helpers.locks import Worker, kill_and_mount_again
 from helpers.processes import is_stopped, wait_until
 
+PROMISE = "D25"
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
 FRAME = os.urandom(100_000)
 
@@ -31,7 +32,7 @@ def file_that_was_allocated_and_synced_is_called_lost(c):
         return "a file was allocated and synced before its mount died, and cannot be read on that machine"
 
 
-@case(*SHORT_LEASE, bug="W1301")
+@case(*SHORT_LEASE, bug="W1301", promise="N87")
 def file_that_is_written_with_o_sync_is_listed_among_the_losses(c):
     assert not open_through_a_crash(c, {"log": "os.write(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), b'line')"})
     if "No write is lost" not in (said := must(c, "losses", c.b)):
@@ -55,7 +56,7 @@ def file_that_was_only_read_is_called_lost(c):
         return f"nobody had written these files when their mount died, and they cannot be read on that machine: {', '.join(refused)}"
 
 
-@case(*SHORT_LEASE, bug="W1302")
+@case(*SHORT_LEASE, bug="W1302", promise="D27")
 def idle_database_that_is_read_by_a_mapping_is_called_lost(c):
     """SQLite's mapping is read-only."""
     assert sql(c.b + "/db", "create table shots(name); insert into shots values(1)")[1]

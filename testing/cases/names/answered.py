@@ -6,6 +6,8 @@ from helpers.mounts import mount_that_can_be_cut_off
 from helpers.outages import power_cut_after
 from helpers.stores import up, within
 
+PROMISE = "D8"
+
 
 def claim(path):
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644)
@@ -25,7 +27,7 @@ def rotation_across_a_power_cut_destroys_a_synced_file(c):
             return f"a rotation has left {left}"
 
 
-@case(bug="U2")
+@case(bug="U2", promise="D32")
 def name_is_won_twice_across_a_power_cut(c):
     os.mkdir(c.b + "/jobs")
     fcntl.flock(log := claim(c.a + "/log"), fcntl.LOCK_EX)
@@ -53,7 +55,7 @@ def name_that_another_mount_has_seen_is_lost(c):
             return f"the names and the fsync of the directory are {left}"
 
 
-@case(bug="U10")
+@case(bug="U10", promise="D32")
 def name_is_won_by_a_mount_that_is_cut_off(c):
     other, cut, mend = mount_that_can_be_cut_off(c)
     for make in (claim, os.mkdir):

@@ -5,6 +5,8 @@ import signal
 from harness import case
 from helpers.constants import SHORT_LEASE
 
+PROMISE = "N82"
+
 
 def create(c):
     os.mkdir(c.a + "/d")
@@ -40,7 +42,7 @@ def another_mounts_fsync_of_the_directory_misses_them(c):
     return is_private_after_death(c, mount)
 
 
-@case(*SHORT_LEASE, bug="L202")
+@case(*SHORT_LEASE, bug="L202", promise="D8")
 def chmod_of_a_closed_file_is_lost(c):
     mount, fd = c.pid("mount-0"), create(c)
     os.write(fd, bytes(100_000))
@@ -49,7 +51,7 @@ def chmod_of_a_closed_file_is_lost(c):
     return is_private_after_death(c, mount)
 
 
-@case(bug="L202")
+@case(bug="L202", promise="D4")
 def another_mount_misses_buffered_renames_or_unlinks(c):
     """The other mount looks at once."""
     for round in range(5):

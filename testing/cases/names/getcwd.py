@@ -4,6 +4,8 @@ from harness import case, child, error_of, get, put, timed
 from helpers.processes import pauser
 from helpers.renames import paths_after_moves
 
+PROMISE = "N97"
+
 
 @case(bug="W9")
 def working_directory_keeps_its_old_parent(c):
@@ -88,7 +90,7 @@ def getcwd_lags_behind_its_own_renames_once_no_name_has_a_timeout(c):
     return getcwd_lags_behind_its_own_renames(c, rest=1.5)
 
 
-@case(bug="W9")
+@case(bug="W9", promise="D15")
 def renames_wait_for_each_others_mounts(c):
     """Each mount keeps moving the directory in which a process of the other works."""
     def shuttle(root, name, other):

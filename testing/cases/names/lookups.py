@@ -8,6 +8,8 @@ from helpers.locks import another_mount, with_notices_that_take_no_lock
 from helpers.processes import wait_until
 from helpers.starving import crowded_core, feed
 
+PROMISE = "D4"
+
 
 @case(bug="W10", busy=True)
 def starved_thread_brings_an_old_name_back(c):
@@ -147,7 +149,7 @@ def names_from_here(fd):
     return found
 
 
-@case(bug="W120")
+@case(bug="W120", promise="D41")
 def seekdir_shows_removed_names(c):
     os.mkdir(c.b + "/d")
     for n in range(20):
@@ -174,7 +176,7 @@ def listed_parent(fd):
         at += size
 
 
-@case(bug="W311")
+@case(bug="W311", promise="N97")
 def moved_directory_lists_itself_as_its_parent(c):
     """Its mount has never seen the new parent, and hears of the listing and of the move together."""
     for n in range(3):
@@ -189,7 +191,7 @@ def moved_directory_lists_itself_as_its_parent(c):
             return f"directory {os.fstat(fd).st_ino} lists `..` as {listed}, but its parent is {os.stat(parent).st_ino}"
 
 
-@case("--servers", "1", bug="W311")
+@case("--servers", "1", bug="W311", promise="N97")
 def list_of_snapshots_lists_itself_as_its_parent(c):
     must(c, "volume", "create", "/show")
     listed, parent = listed_parent(os.open(c.a + "/show/.snapshot", os.O_RDONLY)), os.stat(c.a + "/show").st_ino

@@ -4,6 +4,8 @@ from harness import background, case
 from helpers.links import frozen
 from helpers.processes import wait_until
 
+PROMISE = "D4"
+
 
 @case("--servers", "1", "--read-lease", "60s", "--write-lease", "600s", bug="W483")
 def kernel_keeps_a_files_times_through_its_own_unlink(c):

@@ -6,6 +6,8 @@ from helpers.outages import power_cut_after
 from helpers.processes import wait_until
 from helpers.renames import exchange, outcome
 
+PROMISE = "D4"
+
 
 def race(ours, theirs):
     """Returns our call's error."""
@@ -37,17 +39,17 @@ def directory_is_moved_aside(c, ours, theirs, rounds=250):
         os.close(held)
 
 
-@case(bug="W202")
+@case(bug="W202", promise="N97")
 def directory_that_a_rename_did_not_replace_is_dead(c):
     return directory_is_moved_aside(c, lambda a: os.rename(a + "/staged", a + "/current"), lambda b: os.rename(b + "/current", b + "/old"))
 
 
-@case(bug="W202")
+@case(bug="W202", promise="N97")
 def directory_that_rmdir_did_not_remove_is_dead(c):
     return directory_is_moved_aside(c, lambda a: os.rmdir(a + "/current"), lambda b: exchange(b + "/current", b + "/other"))
 
 
-@case(bug="W202")
+@case(bug="W202", promise="N97")
 def directory_that_is_exchanged_again_and_again_is_dead(c):
     """Linux makes a call only twice, and the second try may lose its race too."""
     def again_and_again(b):
@@ -75,7 +77,7 @@ def file_that_unlink_did_not_remove_has_no_links(c):
         os.close(held)
 
 
-@case(bug="W203")
+@case(bug="W203", promise="D8")
 def removed_directory_comes_back_after_a_power_cut(c):
     """Both an `rmdir` and a `rename` can remove it. Linux has then given it up for good."""
     def rename_over(path):
@@ -111,7 +113,7 @@ def as_on_a_disk(fd, parent):
     return ", ".join(f"{call} gives {got}" for call, (got, wanted) in seen.items() if got != wanted)
 
 
-@case(*SHORT_LEASE, bug="W204")
+@case(*SHORT_LEASE, bug="W204", promise="N97")
 def removed_directory_goes_stale(c):
     c.baton("balancer", "off")
     os.mkdir(c.a + "/shot")
@@ -133,7 +135,7 @@ def removed_directory_goes_stale(c):
                 return f"{when}, in the removed directory `{name}`, {wrong}"
 
 
-@case(bug="W205")
+@case(bug="W205", promise="D43")
 def renamed_directory_goes_stale_when_its_old_name_is_moved(c):
     """B renames `z` to `e`, below which A has something open. A makes a new `z`, and moves it elsewhere. No calls on these overlap."""
     def story(a, b):
@@ -185,7 +187,7 @@ def open_until_freed(c, make, flags, remove=os.unlink):
     return fd
 
 
-@case(*SHORT_LEASE, bug="P307")
+@case(*SHORT_LEASE, bug="P307", promise="D36")
 def removed_fifo_goes_stale_while_open(c):
     """The shell's `mkfifo p; exec 3<>p; rm p`."""
     fd = open_until_freed(c, os.mkfifo, os.O_RDWR)
@@ -193,7 +195,7 @@ def removed_fifo_goes_stale_while_open(c):
         return f"a removed FIFO that is open gave {failed}"
 
 
-@case(*SHORT_LEASE, bug="P307")
+@case(*SHORT_LEASE, bug="P307", promise="D36")
 def removed_file_goes_stale_under_o_path(c):
     os.symlink("target", c.a + "/link"), put(c.a + "/new", b"")
     link = os.open(c.a + "/link", os.O_PATH | os.O_NOFOLLOW)
@@ -204,7 +206,7 @@ def removed_file_goes_stale_under_o_path(c):
     assert get(f"/proc/self/fd/{fd}") == b"bytes" and os.readlink("", dir_fd=link) == "target"
 
 
-@case(*SHORT_LEASE, bug="P307", fails="always")
+@case(*SHORT_LEASE, bug="P307", promise="D36", fails="always")
 def file_that_another_mount_has_removed_goes_stale_under_o_path(c):
     fd = open_until_freed(c, os.mknod, os.O_PATH, lambda _: os.unlink(c.b + "/removed"))
     if wait_until(lambda: error_of(os.fstat, fd)):

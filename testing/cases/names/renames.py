@@ -4,6 +4,8 @@ from harness import background, busy_core, case, child, error_of, libc, put
 from helpers.processes import wait_until_held_up
 from helpers.renames import judged_by_an_old_tree, wins_of_one_rename
 
+PROMISE = "D33"
+
 
 @case(bug="W40", busy=True)
 def rename_finds_a_directory_inside_itself(c):
@@ -55,7 +57,7 @@ def rename_finds_its_source_again_above_itself(c):
         return f"the rename of a directory to a name that only it ever has gave {error}"
 
 
-@case(bug="W41")
+@case(bug="W41", promise="D43")
 def rename_goes_by_an_old_tree(c):
     into = lambda top, take: os.rename("old", "old", src_dir_fd=top, dst_dir_fd=take)
     over = lambda top, take: os.rename("draft", "old", src_dir_fd=take, dst_dir_fd=top)

@@ -5,6 +5,8 @@ from helpers.constants import IN_MEMORY
 from helpers.shards import BOUND, address, directory, extra_mount, freeze_a_reader, mount
 from helpers.stores import refuse_log, within
 
+PROMISE = "D15"
+
 
 def waited(call, patience):
     began, thread = time.time(), background(call)
@@ -94,7 +96,7 @@ def say_as_a_new_session(where, version, context, shard, *messages):
             link.recv(1 << 16)
 
 
-@case("--tls", "--mounts", "1", bug="S2")
+@case("--tls", "--mounts", "1", bug="S2", promise="D47")
 def move_after_long_watermarks(c):
     c.baton("balancer", "off")
     directory(c, "first", 0), directory(c, "shot", 1)
@@ -177,7 +179,7 @@ def rename_behind_a_dead_loser(c):
         return "a rename had not ended after 45 s, behind the turn of a mount that had been frozen for longer"
 
 
-@case(*IN_MEMORY, small="256M", bug="W15", twin=True)
+@case(*IN_MEMORY, small="256M", bug="W15", promise="D4", twin=True)
 def mode_of_a_directory_that_is_kept(c):
     os.mkdir(c.a + "/private", 0o755)
     mend = refuse_log(c, 0)

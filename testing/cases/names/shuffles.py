@@ -6,6 +6,7 @@ import ctypes, multiprocessing, os, random, struct, time
 from harness import case, child, error_of, libc
 from helpers.renames import exchange, outcome
 
+PROMISE = "D43"
 PATHS = ["a", "b", "c", "a/a", "a/b", "b/a", "b/b", "a/a/a"]
 # What a local disk can answer. Every other error is wrong.
 LAWFUL = {None, "ENOENT", "EEXIST", "ENOTEMPTY", "EINVAL"}

@@ -3,6 +3,8 @@ import os, signal
 from harness import background, case, child, error_of
 from helpers.users import as_user
 
+PROMISE = "D16"
+
 # Whatever waits for the writer does so for longer than a case lasts.
 LONG_WRITE_LEASE = ("--servers", "1", "--write-lease", "600s")
 USER = 1234

@@ -4,6 +4,8 @@ from harness import case, error_of, get, libc, put
 from helpers.commands import beside, command, must
 from helpers.lab import wait_for
 
+PROMISE = "N111"
+
 
 def servers_of(c, path):
     return set(json.loads(must(c, "where", path, "--json"))["stripes"])
@@ -89,7 +91,7 @@ def striped_directory_is_changed_and_removed_whole(c):
         return f"the volume is charged for {files} files, and has one directory"
 
 
-@case(bug="R1800")
+@case(bug="R1800", promise="D41")
 def listing_of_stripes_resumes_through_changes_and_a_takeover(c):
     a, b = crowded(c)
     source = beside(c, "source")
@@ -154,7 +156,7 @@ def tools_see_through_stripes(c):
         return f"rm has left {os.listdir(c.b + '/show')}: {command(c, 'fsck')}"
 
 
-@case(bug="R1800")
+@case(bug="R1800", promise="N105")
 def events_name_the_striped_directory(c):
     a, _ = crowded(c)
     put(a + "/old", b"")

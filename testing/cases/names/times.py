@@ -6,6 +6,8 @@ from helpers.processes import compiled, wait_until
 from helpers.shards import directory
 from helpers.stores import refuse_log, within
 
+PROMISE = "D43"
+
 
 def times(path):
     return (it := os.stat(path)).st_mtime_ns, it.st_ctime_ns, it.st_nlink
@@ -103,7 +105,7 @@ def times_that_go_back(c, watched, change):
             return os.read(complaints, 4096).decode().splitlines()[0]
 
 
-@case(bug="W483", busy=True)
+@case(bug="W483", promise="D4", busy=True)
 def own_links_and_renames_set_a_files_ctime_back(c):
     first, second, third = (f"{c.a}/{name}" for name in "fgh")
     put(first, b"x")
@@ -153,7 +155,7 @@ int main(int count, char **words) {
 """
 
 
-@case("--servers", "1", "--mounts", "1", bug="W483", busy=True, fails="sometimes")
+@case("--servers", "1", "--mounts", "1", bug="W483", promise="D5", busy=True, fails="sometimes")
 def utimes_shows_a_directorys_old_mtime_for_an_instant(c):
     """Each directory is looked at until its attributes have a timeout. About one turn in ten thousand meets the gap, so BATON_TURNS can ask for more."""
     status = run(compiled(c, RAISES_AND_WATCHES_MTIMES), c.a, os.environ.get("BATON_TURNS", "600"), seconds=600)
@@ -162,7 +164,7 @@ def utimes_shows_a_directorys_old_mtime_for_an_instant(c):
         return "a directory's mtime has only been raised, and a `stat` showed it going back"
 
 
-@case(bug="W608")
+@case(bug="W608", promise="D5")
 def touch_that_waited_through_a_takeover_takes_mtime_back(c):
     put(c.a + "/f", b"x")
     os.utime(fd := os.open(c.b + "/f", os.O_RDONLY))
@@ -178,7 +180,7 @@ def touch_that_waited_through_a_takeover_takes_mtime_back(c):
         return f"the mtime of a synced write went back by {(shown - later) / 1e9:.2f} s"
 
 
-@case(bug="W608")
+@case(bug="W608", promise="D5")
 def touch_leaves_an_mtime_in_the_future(c):
     put(c.a + "/f", b"x"), os.utime(c.a + "/f", (0, time.time() + 3600))
     before = time.time_ns()

@@ -4,6 +4,8 @@ from harness import case, child, error_of, get, put
 from helpers.processes import wait_until
 from helpers.users import ARTIST, as_user
 
+PROMISE = "D44"
+
 
 def modes_that_are_ignored(c, writers_mount):
     put(c.b + "/log", b"x")

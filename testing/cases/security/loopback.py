@@ -4,6 +4,8 @@ from harness import BATON, case, error_of, get, put, run
 from helpers.stores import frame, servers
 from helpers.users import ARTIST, as_user, shared_folder
 
+PROMISE = "D46"
+
 
 def artist_runs(c, *arguments):
     os.chmod(os.path.dirname(c.dir), 0o755)

@@ -3,6 +3,7 @@ import ctypes, os, random, signal, stat, struct, time
 from harness import case, child, error_of, get, libc, put
 from helpers.users import ARTIST, OTHER, Turns, as_user, shared_folder
 
+PROMISE = "D44"
 ACL = struct.pack("<I" + "HHI" * 5, 2, 1, 7, 0, 2, 7, ARTIST, 4, 5, 0, 16, 7, 0, 32, 5, 0)
 
 

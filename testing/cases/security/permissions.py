@@ -3,12 +3,13 @@ import os, random, signal, struct, time
 from harness import background, case, error_of, put
 from helpers.users import ARTIST, OTHER, Turns, as_user, shared_folder
 
+PROMISE = "N98"
 MASK = 2**64 - 1
 FLIP_LOW = 0x6782737BEA4239B9
 FLIP_HIGH = 0xAF56BC3B0996523A
 
 
-@case(bug="S11")
+@case(bug="S11", promise="D44")
 def anybody_sets_an_attribute_on_any_file(c):
     put(c.a + "/plate", b"secret")
     os.chmod(c.a + "/plate", 0o600)
@@ -37,7 +38,7 @@ def name_with_the_hash_of(name):
     return twin
 
 
-@case(bug="S6")
+@case(bug="S6", promise="D44")
 def a_stat_hides_a_file_from_every_listing(c):
     names = [b"frame-%04d.exr" % n for n in range(1, 6)]
     os.mkdir(c.a + "/final")
@@ -50,7 +51,7 @@ def a_stat_hides_a_file_from_every_listing(c):
         return f"5 s after another user's failed stat, root's listing lacks {missing}"
 
 
-@case(bug="S5")
+@case(bug="S5", promise="D44")
 def rename_replaces_anothers_file_in_a_sticky_folder(c):
     shared_folder(c.a + "/tmp", 0o1777)
     end = time.time() + 30
@@ -165,7 +166,7 @@ def a_waiting_touch_outlasts_a_change_of_an_acl(c):
     return a_waiting_touch_outlasts_a_chmod(c, lambda it: let_write(it, ARTIST), lambda it: let_write(it, 7000))
 
 
-@case("--servers", "1", bug="S16")
+@case("--servers", "1", bug="S16", promise="D44")
 def a_chmod_brings_an_old_acl_back(c):
     put(c.b + "/frame", b""), let_write(c.b + "/frame", 7000)
     background(lambda: [os.chmod(c.a + "/frame", 0o664) for _ in iter(int, 1)])
@@ -176,7 +177,7 @@ def a_chmod_brings_an_old_acl_back(c):
             return "another mount's chmod gave a file back a named entry that had been taken out of its ACL"
 
 
-@case(bug="S5")
+@case(bug="S5", promise="D44")
 def a_removal_races_with_a_chown_in_a_sticky_folder(c):
     shared_folder(c.a + "/tmp", 0o1777)
     end, frame = time.time() + 10, c.b + "/tmp/frame"

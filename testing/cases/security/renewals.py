@@ -4,6 +4,7 @@ from harness import case, error_of, get, put
 from helpers.lab import ask, wait_for
 from helpers.stores import address, frame, mount, said, servers, start, stop_all_but_the_keepers, within
 
+PROMISE = "N73"
 TLS = ("--servers", "2", "--mounts", "1", "--gateways", "1", "--tls")
 
 
@@ -27,7 +28,7 @@ def serials(c):
     return {it["credential"] for it in ask(c.dir, "clients")["clients"] if it["name"] == "node"}
 
 
-@case(*TLS, bug="H205")
+@case(*TLS, bug="H205", promise="N76")
 def expired_credential_fails_calls_until_it_is_renewed(c):
     put(c.a + "/frame", frame("p")), put(c.a + "/plate", frame("q"))
     ends = time.time() + 20
@@ -48,7 +49,7 @@ def expired_credential_fails_calls_until_it_is_renewed(c):
         return f"a call that had failed was made later: {names}"
 
 
-@case(*TLS, bug="H205")
+@case(*TLS, bug="H205", promise="N74")
 def locks_and_writes_outlast_two_renewals_and_the_revocation_of_the_old_credentials(c):
     os.chmod(c.a, 0o777), os.mkdir(c.a + "/far"), os.chmod(c.a + "/far", 0o777)
     assert c.baton("move", "/far", "--to", "server-1") == 0
@@ -95,7 +96,7 @@ def server_and_gateway_take_up_a_renewal(c):
         return "the gateway keeps its old credential"
 
 
-@case("--servers", "3", "--mounts", "1", "--tls", bug="H205")
+@case("--servers", "3", "--mounts", "1", "--tls", bug="H205", promise="N76")
 def credential_of_all_servers_expires(c):
     os.mkdir(c.a + "/far"), put(c.a + "/far/frame", frame("p"))
     assert c.baton("move", "/far", "--to", "server-1") == 0

@@ -4,8 +4,10 @@ from harness import BATON, case, error_of, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import ALONE, address, elsewhere, frame, mount, said, servers, start, stop, within
 
+PROMISE = "N78"
 
-@case("--servers", "1", "--mounts", "0", small="500M", bug="S35")
+
+@case("--servers", "1", "--mounts", "0", small="500M", bug="S35", promise="D49")
 def revocation_by_root_in_the_store_of_another_user(c):
     """The server runs as the package's unit does."""
     user, pem = ["setpriv", "--reuid", "65534", "--regid", "65534", "--clear-groups", shutil.copy(BATON, c.small)], c.small + "/farm.pem"
@@ -66,7 +68,7 @@ def revocation_of_which_the_store_is_silent_to_one_server(c):
         time.sleep(0.1)
 
 
-@case(*ALONE, "--tls", bug="H110")
+@case(*ALONE, "--tls", bug="H110", promise="D72")
 def statfs_of_an_idle_mount_after_a_revocation(c):
     assert c.baton("credential", "issue", c.dir, "farm", "--role", "read-write", "--output", pem := c.dir + "/farm.pem") == 0
     os.statvfs(node := mount(c, "node", servers(c)[0], "--credential", pem, "--keyless"))
@@ -76,7 +78,7 @@ def statfs_of_an_idle_mount_after_a_revocation(c):
         return "statfs hangs on a mount whose credential has been revoked"
 
 
-@case("--servers", "1", "--mounts", "1", "--tls", bug="W105")
+@case("--servers", "1", "--mounts", "1", "--tls", bug="W105", promise="N87")
 def losses_after_a_revocation(c):
     assert c.baton("credential", "issue", c.dir, "farm", "--role", "read-write", "--output", pem := c.dir + "/farm.pem") == 0
     node = mount(c, "node", servers(c)[0], "--credential", pem, "--machine", "node")

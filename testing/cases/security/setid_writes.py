@@ -2,6 +2,8 @@
 import os
 from harness import case, child, put
 
+PROMISE = "D44"
+
 
 @case("--servers", "1", bug="W216")
 def write_keeps_a_setuid_bit_that_another_mount_has_set(c):

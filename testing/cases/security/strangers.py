@@ -3,6 +3,8 @@ import contextlib, json, os, random, resource, selectors, shutil, signal, socket
 from harness import BATON, background, case, child, error_of, get, put, run
 from helpers.users import OTHER, as_user
 
+PROMISE = "D73"
+
 
 def say_nothing(address, connections, source=lambda: "127.0.0.66", first=b""):
     """Keeps so many connections open, by default all from one address that no honest caller has. Each says `first`, and no more."""
@@ -76,7 +78,7 @@ def flags_of_make_run():
     return makefile.split("$(BATON) up $(DIR)")[1].split("\n")[0].split()
 
 
-@case(*flags_of_make_run(), bug="S12")
+@case(*flags_of_make_run(), bug="S12", promise="D46")
 def another_user_is_an_administrator_under_make_run(c):
     folder = os.path.dirname(c.dir)
     os.chmod(folder, 0o755)
@@ -96,7 +98,7 @@ def another_user_is_an_administrator_under_make_run(c):
         return f"another user of the machine {'moved a directory' if has_moved else f'can read {readable[0]}'}"
 
 
-@case(bug="S12")
+@case(bug="S12", promise="N80")
 def a_cache_directory_that_another_user_has_made(c):
     cache, point = c.dir + "/scratch", c.dir + "/mnt/9"
     os.makedirs(cache + "/blocks")
@@ -111,7 +113,7 @@ def a_cache_directory_that_another_user_has_made(c):
     assert b"must belong to this user" in mount.stderr.read()
 
 
-@case(bug="S14")
+@case(bug="S14", promise="D26")
 def another_user_takes_the_socket_of_losses(c):
     """It takes the names of the devices that the next mounts will get, with a loop device or without."""
     ready, is_ready = os.pipe()

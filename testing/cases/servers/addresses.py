@@ -4,6 +4,8 @@ from harness import BATON, case, get, put, run
 from helpers.lab import PATIENCE, append_and_sync, ask, at_home, create, outcome, start, wait_for
 from helpers.stores import ALONE, serve, stop
 
+PROMISE = "B10"
+
 
 def addresses(c):
     return json.loads(get(c.dir + "/cluster.json"))["servers"]
@@ -42,7 +44,7 @@ def gateway_at_a_dead_servers_address(c):
         return f"two of three servers are up, and an open, a write and an fsync {wrong}"
 
 
-@case(bug="H13")
+@case(bug="H13", promise="D54")
 def frozen_server_replaced_at_another_address(c):
     c.signal("server-2", signal.SIGSTOP)
     start(c, "replacement", "server", c.dir + "/store", "--name", "server-2", "--listen", address := unused_address())
@@ -50,7 +52,7 @@ def frozen_server_replaced_at_another_address(c):
         return f"the replacement of a frozen server has not had its shard in {PATIENCE} s"
 
 
-@case(bug="H13")
+@case(bug="H13", promise="D54")
 def two_servers_swap_addresses(c):
     def restart(name, address):
         start(c, name, "server", c.dir + "/store", "--name", name, "--listen", address)
@@ -67,7 +69,7 @@ def two_servers_swap_addresses(c):
         return f"all three servers are up, and one has not had its shard back in {PATIENCE} s"
 
 
-@case(*ALONE, bug="H8")
+@case(*ALONE, bug="H8", promise="N47")
 def path_in_a_mount_whose_servers_have_moved(c):
     assert run(BATON, "format", other := c.dir + "/other") == 0
     stop(c, "server-0")

@@ -4,8 +4,10 @@ from harness import background, case, get
 from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, start, wait_for
 from helpers.shards import directory
 
+PROMISE = "D18"
 
-@case(bug="H301")
+
+@case(bug="H301", promise="B10")
 def server_that_keeps_crashing(c):
     """It is always back before both others have noticed its death."""
     directory(c, "d", 1)
@@ -18,7 +20,7 @@ def server_that_keeps_crashing(c):
         return f"two of three servers are well, and fsync {next(filter(None, wrongs))}"
 
 
-@case(*ALONE, bug="H301")
+@case(*ALONE, bug="H301", promise="D77")
 def status_of_a_shard_that_cannot_start(c):
     lab = Lab(c).up(mounts=0)
     c.signal("server-1", signal.SIGSTOP)

@@ -3,6 +3,7 @@ import os, signal, socket, time
 from harness import background, case, libc, put
 from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, sh, wait_for
 
+PROMISE = "B10"
 NEW_MOUNTS = 0x20000
 
 
@@ -53,7 +54,7 @@ def frozen_relay_between_servers(c):
         return f"one server is frozen. A rename between the other two {renamed or 'returned'}, and the file's fsync {synced or 'returned'}"
 
 
-@case(*ALONE, bug="H12")
+@case(*ALONE, bug="H12", promise="B7")
 def server_that_reaches_one_peer(c):
     """Three cuts and a dead mount are four faults, for which the bound is 96 s."""
     lab = Lab(c).up(servers=5, mounts=2)

@@ -5,6 +5,7 @@ from helpers.commands import begin, end_of, must
 from helpers.processes import wait_until
 from helpers.shards import address
 
+PROMISE = "N101"
 CLIENTS = 400
 
 

@@ -4,6 +4,8 @@ from harness import BATON, background, case, get, put, run
 from helpers.lab import wait_for
 from helpers.stores import address, frame, mount, said, start, within
 
+PROMISE = "N52"
+
 
 class Impostor:
     """Passes connections on to a server, or answers as one of a much later release."""

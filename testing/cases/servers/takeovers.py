@@ -5,6 +5,8 @@ from helpers.constants import IN_MEMORY
 from helpers.lab import ALONE, Lab, PATIENCE, append_and_sync, ask, at_home, create, outcome, restart_with, wait_for
 from helpers.stores import make_read_only
 
+PROMISE = "D75"
+
 
 @case(*ALONE, bug="H9")
 def server_cut_from_one_store_daemon(c):
@@ -64,7 +66,7 @@ def one_server_alone_is_refused_its_log(c):
         time.sleep(0.1)
 
 
-@case("--mounts", "1", bug="K61", busy=True, fails="sometimes")
+@case("--mounts", "1", bug="K61", promise="D15", busy=True, fails="sometimes")
 def takeover_by_servers_that_are_short_of_processors(c):
     fd, core = create(c.a + "/f"), busy_core(8)
     for pid in map(c.pid, ("server-1", "server-2")):
@@ -83,7 +85,7 @@ def set_clock(c, offset):
     return fake | dict.fromkeys(("FAKETIME_CACHE_DURATION", "FAKETIME_DONT_FAKE_MONOTONIC", "NO_FAKE_STAT", "FAKETIME_DISABLE_SHM"), "1")
 
 
-@case(*ALONE, bug="H9")
+@case(*ALONE, bug="H9", promise="D62")
 def one_of_two_servers_is_restarted_with_a_wrong_clock(c):
     lab = Lab(c).up(servers=2)
     lab.mkdir("/d", "server-1")
@@ -97,7 +99,7 @@ def one_of_two_servers_is_restarted_with_a_wrong_clock(c):
         return f"one server of two was restarted with a clock that is two years ahead, and fsync {wrong}"
 
 
-@case(*ALONE, bug="H9")
+@case(*ALONE, bug="H9", promise="D62")
 def clock_of_one_server_jumps(c):
     fake = set_clock(c, "+0")
     lab = Lab(c)
@@ -110,7 +112,7 @@ def clock_of_one_server_jumps(c):
         return f"the clock of one server of three is two years ahead, and a create with an fsync {wrong}"
 
 
-@case(bug="H9")
+@case(bug="H9", promise="B10")
 def stuck_shard_thread(c):
     fd = create(c.a + "/f")
     thread = next(it for it, name in threads_of(c.pid("server-0")).items() if name == "shard-0")
@@ -138,7 +140,7 @@ def spin(c):
     assert wait_for(lambda: not os.path.exists(c.dir + "/spin"), 30), "the shard's thread does not spin"
 
 
-@case("--mounts", "0", bug="H9", busy=True)
+@case("--mounts", "0", bug="H9", promise="B10", busy=True)
 def spinning_shard_thread(c):
     restart_with(c, SPIN, SPIN_ONCE_THERE_IS=c.dir + "/spin")
     fd = create(c.a + "/f")
@@ -147,7 +149,7 @@ def spinning_shard_thread(c):
         return f"one server's shard spins, and fsync {wrong}"
 
 
-@case(*ALONE, bug="H9", busy=True, fails="always")
+@case(*ALONE, bug="H9", promise="B10", busy=True, fails="always")
 def second_spin_on_one_server(c):
     restart_with(c, SPIN, SPIN_ONCE_THERE_IS=c.dir + "/spin")
     fd = create(c.a + "/f")
@@ -158,7 +160,7 @@ def second_spin_on_one_server(c):
         return f"a server's shard spins for the second time, and fsync {wrong}"
 
 
-@case("--mounts", "0", bug="H9", busy=True, fails="sometimes")
+@case("--mounts", "0", bug="H9", promise="B10", busy=True, fails="sometimes")
 def successor_that_spins_in_its_replay(c):
     restart_with(c, SPIN, SPIN_ONCE_THERE_IS=c.dir + "/spin")
     assert wait_for(lambda: at_home(ask(c.dir, "status")) == 3, 30), "a shard is not at home"
@@ -170,7 +172,7 @@ def successor_that_spins_in_its_replay(c):
         return f"a successor spins before it serves, and fsync {wrong}"
 
 
-@case(*IN_MEMORY, small="1G", bug="H7")
+@case(*IN_MEMORY, small="1G", bug="H7", promise="B7")
 def dead_mount_keeps_its_lease_while_a_server_keeps_crashing(c):
     """Two of three servers are up throughout. The lease is 20 s, and the third is killed about every 12 s."""
     os.mkdir(c.a + "/shot")

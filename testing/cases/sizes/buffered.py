@@ -5,6 +5,8 @@ from helpers.constants import PAGE
 from helpers.files import by_io_uring, size_without_sync
 from helpers.stores import commits
 
+PROMISE = "D1"
+
 
 def mapped_bytes(fd, length):
     """Returns a function that reads a mapping by way of the kernel, so that `SIGBUS` ends what is read."""
@@ -13,7 +15,7 @@ def mapped_bytes(fd, length):
     return lambda _, at, count: os.pread(copy, max(0, libc.pwrite(copy, ctypes.c_void_p(start + at), count, ctypes.c_long(0))), 0)
 
 
-@case("--servers", "1", bug="H201")
+@case("--servers", "1", bug="H201", promise="none")
 def each_line_of_a_followed_log_costs_a_commit(c):
     put(c.a + "/log", b"started\n")
     reader, writer, before = os.open(c.b + "/log", os.O_RDONLY), os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), commits(c)
@@ -44,7 +46,7 @@ def follower_misses_a_buffered_line(c):
                 return f"{name} missed write {step}, of {len(line)} bytes at {at}, which had returned"
 
 
-@case("--servers", "1", bug="W4")
+@case("--servers", "1", bug="W4", promise="N90")
 def copy_of_a_busy_log_ends_short_or_never(c):
     def keep_writing():
         while not done:
@@ -61,7 +63,7 @@ def copy_of_a_busy_log_ends_short_or_never(c):
         return f"{short} of 100 copies ended before a write that had returned"
 
 
-@case("--servers", "1", bug="W7")
+@case("--servers", "1", bug="W7", promise="B4")
 def follower_is_shown_the_size_of_a_buffered_line(c):
     put(c.a + "/log", b"o" * 100)
     reader, writer, shown = os.open(c.b + "/log", os.O_RDONLY), os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), 0

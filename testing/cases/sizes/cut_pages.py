@@ -2,6 +2,7 @@
 import mmap, os, random, select, signal, time
 from harness import case, child, error_of, put
 
+PROMISE = "D35"
 KEPT = 10_000
 
 
@@ -48,7 +49,7 @@ def write_from_a_mapping_fails_beside_a_truncate(c):
     return beside_truncates(c, prepare)
 
 
-@case("--servers", "1", bug="H1504", busy=True, fails="sometimes")
+@case("--servers", "1", bug="H1504", promise="D64", busy=True, fails="sometimes")
 def mapper_that_is_continued_beside_a_truncate_gets_sigbus(c):
     """The signal must come while the mount traces the mapper, and only few of those faults raise a `SIGBUS` to withhold."""
     def prepare(fd):

@@ -3,6 +3,7 @@ import itertools, os, signal, time
 from concurrent.futures import ThreadPoolExecutor
 from harness import background, case, get, put, run
 
+PROMISE = "B16"
 TREES = 150
 
 

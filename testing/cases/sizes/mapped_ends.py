@@ -5,6 +5,8 @@ from helpers.constants import PAGE
 from helpers.files import append
 from helpers.mounts import mount_that_can_be_cut_off
 
+PROMISE = "N89"
+
 
 @case(bug="W214", fails="always")
 def mapping_on_a_frozen_mount_gets_sigbus_in_a_synced_append(c):

@@ -8,6 +8,8 @@ from helpers.mounts import another_mount, mount_that_can_be_cut_off
 from helpers.processes import soon
 from helpers.starving import crowded_core, feed, starved_in
 
+PROMISE = "N89"
+
 
 @case(bug="W3")
 def cut_off_mount_misses_a_synced_append(c, flags=os.O_RDWR):
@@ -95,7 +97,7 @@ def mount_that_is_cut_off_again_behind_a_fetch_of_the_last_page_misses_a_synced_
     return mount_that_is_cut_off_again_behind_a_fetch_misses_a_synced_append(c, (3 << 20) + 100, 3 << 20)
 
 
-@case(bug="H76")
+@case(bug="H76", promise="D17")
 def ends_of_files_cannot_be_read_after_two_outages_behind_a_fetch(c):
     """Leases on the blocks keep a fetch of each file's first page waiting, until the ends have been read."""
     other, cut, mend = mount_that_can_be_cut_off(c)
@@ -149,7 +151,7 @@ def cut_off_mount_with_many_open_files_misses_a_synced_append(c):
         return f"sendfile missed {sum(missed)} of {len(missed)} synced appends, on a mount with {len(names)} files open"
 
 
-@case(*IN_MEMORY, small="1G", bug="W3")
+@case(*IN_MEMORY, small="1G", bug="W3", promise="B3")
 def open_file_without_a_hold_misses_a_synced_append(c):
     """The servers have little memory only so that the limit on holds is near. Reaching it takes 24,000 commits in a row, so the store is in memory."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -173,7 +175,7 @@ def open_file_without_a_hold_misses_a_synced_append(c):
         return f"with no fault, sendfile missed {missed} of 20 synced appends, on a mount with {opened} files open"
 
 
-@case("--servers", "1", bug="W3", busy=True)
+@case("--servers", "1", bug="W3", promise="B3", busy=True)
 def starved_chmod_hides_a_synced_append(c, flags=os.O_RDONLY):
     core = crowded_core()
     for n in range(6):
@@ -186,7 +188,7 @@ def starved_chmod_hides_a_synced_append(c, flags=os.O_RDONLY):
             return f"after another mount's fsync had returned, {wrong}, because a chmod had had no processor"
 
 
-@case("--servers", "1", bug="W3", busy=True)
+@case("--servers", "1", bug="W3", promise="B3", busy=True)
 def synced_append_is_missed_when_a_starved_chmod_runs_at_last(c):
     core, sink = crowded_core(), os.open("/dev/null", os.O_WRONLY)
     for n in range(3):
@@ -202,7 +204,7 @@ def synced_append_is_missed_when_a_starved_chmod_runs_at_last(c):
             return "after another mount's fsync had returned, sendfile ended before what it had appended"
 
 
-@case("--servers", "1", bug="W3", busy=True)
+@case("--servers", "1", bug="W3", promise="B3", busy=True)
 def starved_chmod_hides_a_synced_append_from_a_writer(c):
     return starved_chmod_hides_a_synced_append(c, os.O_RDWR)
 
@@ -221,7 +223,7 @@ long syscall(long number, long a, long b, long c, long d, long e, long f) {
 }"""
 
 
-@case("--servers", "1", bug="H31")
+@case("--servers", "1", bug="H31", promise="D17")
 def reads_never_end_if_each_look_at_the_size_is_slow(c):
     """As on a starved mount, whose looks wait for each other."""
     put(c.dir + "/slow.c", SLOW_LOOKS.encode()), put(c.b + "/f", b"o" * 5000)
@@ -236,7 +238,7 @@ def reads_never_end_if_each_look_at_the_size_is_slow(c):
         return "30 s after the outage, sendfile had not given the file"
 
 
-@case("--store", "{small}/store", small="1G", bug="H31", busy=True, fails="sometimes")
+@case("--store", "{small}/store", small="1G", bug="H31", promise="D17", busy=True, fails="sometimes")
 def starved_mount_is_slow_to_serve_the_reads_that_waited(c):
     servers = lambda how: [c.signal(f"server-{n}", how) for n in range(3)]
     for n in range(200):
@@ -250,7 +252,7 @@ def starved_mount_is_slow_to_serve_the_reads_that_waited(c):
         return f"4 s after an outage, {waiting} of {len(threads)} calls of sendfile were still waiting"
 
 
-@case("--store", "{small}/store", small="1G", bug="H31")
+@case("--store", "{small}/store", small="1G", bug="H31", promise="D17")
 def outage_costs_each_waiting_read_many_requests(c):
     """On a starved mount, each takes its time. Each of the gate's three groups can take two, and the attributes and the bytes one each."""
     servers, requests, sent = lambda how: [c.signal(f"server-{n}", how) for n in range(3)], lambda: int(os.getxattr(c.a, "fuse.requests")), []
@@ -292,7 +294,7 @@ def read_through_a_pause(c, read, old, change):
     return [got for it in reads if (got := it()) is not None]
 
 
-@case(*IN_MEMORY, small="1G", bug="W2")
+@case(*IN_MEMORY, small="1G", bug="W2", promise="B3")
 def sendfile_invents_zeros_after_a_pause(c):
     new = b"n" * 5000
     wrong = [it for it in read_through_a_pause(c, copy_by_sendfile, b"o" * 100_000, lambda path: put(path, new)) if it != new]
@@ -300,7 +302,7 @@ def sendfile_invents_zeros_after_a_pause(c):
         return f"{len(wrong)} of 40 files that had been rewritten and synced with 5000 bytes were sent with up to {max(it.count(0) for it in wrong)} zeros after them"
 
 
-@case(*IN_MEMORY, small="1G", bug="W2")
+@case(*IN_MEMORY, small="1G", bug="W2", promise="B3")
 def sendfile_misses_a_synced_append_after_a_pause(c):
     old, more = b"o" * 100_000, b"n" * 50_000
     wrong = [it for it in read_through_a_pause(c, copy_by_sendfile, old, lambda path: append(path, more)) if it != old + more]
@@ -308,7 +310,7 @@ def sendfile_misses_a_synced_append_after_a_pause(c):
         return f"{len(wrong)} of 40 files were sent with {len(wrong[0])} bytes, though 150000 had been synced before the call began"
 
 
-@case(*SHORT_LEASE, *IN_MEMORY, small="1G", bug="W2")
+@case(*SHORT_LEASE, *IN_MEMORY, small="1G", bug="W2", promise="D23")
 def read_invents_zeros_in_place_of_lost_writes(c):
     """The unsynced appends may be lost, and a read may fail. But nobody has written a zero."""
     for attempt in range(3):
@@ -371,12 +373,12 @@ def outage_changes_what_an_untouched_file_seems_to_hold(c):
     return ", ".join(sorted(wrong)) or None
 
 
-@case(*IN_MEMORY, small="1G", bug="W2")
+@case(*IN_MEMORY, small="1G", bug="W2", promise="D17")
 def reads_hang_after_an_outage(c):
     return calls_that_hang_after_outages(c, syncs=True)
 
 
-@case(*IN_MEMORY, small="1G", bug="H31")
+@case(*IN_MEMORY, small="1G", bug="H31", promise="D17")
 def starved_mount_runs_out_of_threads_during_an_outage(c):
     """A mount that finds that it has stood still drops all pages, and each such drop waits for a fetch."""
     paths, sent = [f"/{n}" for n in range(40)], []
@@ -441,7 +443,7 @@ def reads_that_waited_through_an_outage_give_zeros_for_an_append(c):
             return f"splice gave {wrong[0]}, and {len(wrong) - 1} others were wrong too"
 
 
-@case(*IN_MEMORY, small="1G", bug="H30")
+@case(*IN_MEMORY, small="1G", bug="H30", promise="D15")
 def unmount_hangs_behind_the_readahead_of_a_killed_reader(c):
     paths, servers = [f"/{n}" for n in range(8)], [f"server-{n}" for n in range(3)]
     for path in paths:

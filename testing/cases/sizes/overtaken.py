@@ -4,6 +4,8 @@ from harness import background, case, child, error_of, libc, put
 from helpers.constants import PAGE
 from helpers.files import by_sendfile, copy_by_sendfile
 
+PROMISE = "D35"
+
 
 def overtaken(c, name, flags, lengthen, short=0):
     """A third mount's pause keeps A's answer back. Meanwhile B truncates, and A reads."""

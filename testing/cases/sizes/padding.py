@@ -6,6 +6,8 @@ from helpers.mounts import with_late_notices
 from helpers.processes import wait_until_held_up
 from helpers.starving import crowded_core, feed
 
+PROMISE = "D1"
+
 
 def zeros_in_growing_logs(c, writers_mount, niceness):
     """Each log gets lines as from `echo`, and mount A follows it and changes its mode."""
@@ -44,7 +46,7 @@ def followers_on_the_writers_mount_read_zeros(c):
     return zeros_in_growing_logs(c, c.a, niceness=0)
 
 
-@case(bug="W622", busy=True)
+@case(bug="W622", promise="N90", busy=True)
 def chmod_beside_another_mounts_appends_shows_zeros(c):
     return zeros_in_growing_logs(c, c.b, niceness=19)
 
@@ -79,7 +81,7 @@ def splice_beside_a_late_chmod(c, core, hog, name):
     return os.read(spliced, 1000)
 
 
-@case("--servers", "1", "--mounts", "3", "--read-lease", "8s", "--write-lease", "60s", bug="W622", busy=True)
+@case("--servers", "1", "--mounts", "3", "--read-lease", "8s", "--write-lease", "60s", bug="W622", promise="N90", busy=True)
 def starved_chmod_puts_zeros_over_an_append_that_a_stat_has_found(c):
     """The `chmod` is answered with one size while a `stat` is about to show a greater one."""
     core, hog = crowded_core(0), child(spin)

@@ -6,6 +6,7 @@ from helpers.files import address_of, append, by_io_uring, by_sendfile
 from helpers.mounts import another_mount, mount_that_can_be_cut_off
 from helpers.processes import ends, pauser, wait_until
 
+PROMISE = "N89"
 OLD, NEW = b"o" * PAGE, b"n" * PAGE
 
 
@@ -123,7 +124,7 @@ def copies_that_wait(c, name, meanwhile):
     return ast.literal_eval(os.read(hear, 100).decode())
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="D17")
 def copy_ends_short_or_fails(c):
     if (results := copies_that_wait(c, "/grows", lambda pid: None)) != [0, 2 * PAGE]:
         return f"copies of a file that had grown to two pages gave {results}"
@@ -131,7 +132,7 @@ def copy_ends_short_or_fails(c):
         return f"beside a signal, copies of a file that had grown to two pages gave {results}"
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="D17")
 def traced_copy_ends_short_or_fails_for_nothing(c):
     """The mount cannot have it begin again, so it may fail, but only if its file has grown."""
     def seize(pid):
@@ -143,7 +144,7 @@ def traced_copy_ends_short_or_fails_for_nothing(c):
         return f"copies of a file that had not grown gave {results}"
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="D17")
 def copy_fails_for_its_own_mounts_earlier_write(c):
     """The mount is in doubt about the file, but still has the right to buffer."""
     source, target = (os.open(c.a + name, os.O_RDWR | os.O_CREAT) for name in ("/source", "/target"))
@@ -181,7 +182,7 @@ def gate_keepers():
     return [pid for pid in glob.glob("/proc/[0-9]*") if is_ours(pid)]
 
 
-@case("--servers", "1", "--mounts", "1", bug="W90")
+@case("--servers", "1", "--mounts", "1", bug="W90", promise="none")
 def dead_mount_leaves_a_process_for_ever(c):
     put(c.a + "/f", OLD)
     reader = os.open(c.a + "/f", os.O_RDONLY)
@@ -195,7 +196,7 @@ def dead_mount_leaves_a_process_for_ever(c):
         return "30 s after a dead mount had gone, one of its processes was left"
 
 
-@case("--servers", "1", "--mounts", "1", bug="W90")
+@case("--servers", "1", "--mounts", "1", bug="W90", promise="none")
 def dead_mount_keeps_its_namespace_for_ever(c):
     address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
     os.mkdir(path := c.dir + "/inside")
@@ -207,7 +208,7 @@ def dead_mount_keeps_its_namespace_for_ever(c):
         return "30 s after all else had left a dead mount's namespace, one of its processes kept that alive"
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="none")
 def killed_reader_keeps_a_cut_off_mount_busy(c):
     other, cut, _ = mount_that_can_be_cut_off(c)
     put(c.b + "/log", OLD)
@@ -224,7 +225,7 @@ def killed_reader_keeps_a_cut_off_mount_busy(c):
         return "30 s after its last reader was killed, the mount was still busy"
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="D16")
 def reads_at_one_mounts_gate_hold_up_another(c):
     """Taking a mark away waits for the calls that are looking at marks, on any file system."""
     put(c.b + "/log", OLD), put(c.dir + "/local", OLD)
@@ -247,7 +248,7 @@ def reads_at_one_mounts_gate_hold_up_another(c):
     return f"other file systems waited for a frozen mount's readers, in {stack}" if is_held_up else wrong_ones(threads, got, lambda it: it == NEW)
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="D16")
 def lease_on_one_file_holds_up_the_gate(c):
     """Linux opens the file of each read at the gate, which breaks a lease. Its holder's read may fail for that."""
     put(c.a + "/leased", OLD), put(c.a + "/other", OLD)
@@ -260,7 +261,7 @@ def lease_on_one_file_holds_up_the_gate(c):
         return "a read waited 20 s for the lease on another file"
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="D64")
 def running_program_can_be_overwritten(c):
     """A recent Linux does not see to that where fanotify is asked about reads."""
     put(program := c.a + "/sleep", get("/bin/sleep")), os.chmod(program, 0o755)
@@ -273,7 +274,7 @@ def running_program_can_be_overwritten(c):
             return f"open and truncate gave {errors}, while it ran and afterwards"
 
 
-@case("--servers", "1", bug="W213")
+@case("--servers", "1", bug="W213", promise="D64")
 def program_that_is_open_for_writing_can_be_run(c):
     put(program := c.a + "/true", get("/bin/true")), os.chmod(program, 0o755)
     os.open(program, os.O_RDONLY)
@@ -285,7 +286,7 @@ def program_that_is_open_for_writing_can_be_run(c):
             return f"execve gave {errors}, while its file was open for writing and at once after the close"
 
 
-@case("--servers", "1", bug="W3")
+@case("--servers", "1", bug="W3", promise="none")
 def gate_stays_shut_after_a_pause(c):
     put(c.b + "/f", OLD)
     reader, requests = os.open(c.a + "/f", os.O_RDONLY), lambda: int(os.getxattr(c.a, "fuse.requests"))
@@ -301,7 +302,7 @@ def gate_stays_shut_after_a_pause(c):
         return "30 s after a pause, each cached read still asked the mount"
 
 
-@case("--servers", "1", bug="W213")
+@case("--servers", "1", bug="W213", promise="D64")
 def program_that_is_mapped_for_writing_can_be_run(c):
     put(program := c.a + "/true", get("/bin/true")), os.chmod(program, 0o755)
     libc.mmap.restype = ctypes.c_void_p
@@ -322,7 +323,7 @@ def freed_file(c):
     return freed
 
 
-@case("--servers", "1", *SHORT_LEASE, bug="W215")
+@case("--servers", "1", *SHORT_LEASE, bug="W215", promise="D36")
 def freed_file_gives_the_wrong_error(c):
     freed, target = freed_file(c), os.open(c.a + "/copy", os.O_WRONLY | os.O_CREAT)
     errors = [error_of(os.pread, freed, 1, 0), error_of(by_sendfile, freed, 0, 1), error_of(by_splice, freed, 0, 1), error_of(os.copy_file_range, freed, target, 1)]
@@ -330,7 +331,7 @@ def freed_file_gives_the_wrong_error(c):
         return f"read, sendfile, splice and copy_file_range gave {errors}"
 
 
-@case("--servers", "1", *SHORT_LEASE, bug="H207")
+@case("--servers", "1", *SHORT_LEASE, bug="H207", promise="none")
 def one_file_in_doubt_has_every_read_ask(c):
     put(c.b + "/frame", OLD)
     freed, frame, requests = freed_file(c), os.open(c.a + "/frame", os.O_RDONLY), lambda: int(os.getxattr(c.a, "fuse.requests"))

@@ -5,6 +5,8 @@ from helpers.constants import PAGE
 from helpers.files import WAYS, short_reads
 from helpers.processes import wait_until
 
+PROMISE = "N90"
+
 
 @case(bug="W305")
 def sendfile_finds_the_end_before_bytes_that_its_descriptor_has_given(c):

@@ -6,6 +6,8 @@ from helpers.files import WAYS, append, by_sendfile, copy_by_sendfile, opened_on
 from helpers.mounts import behind_a_frozen_mount
 from helpers.processes import pauser
 
+PROMISE = "N90"
+
 
 @case(bug="W4")
 def outage_hides_an_append(c):
@@ -60,7 +62,7 @@ def sendfile_on_a_third_mount_misses_a_running_append_that_a_read_has_shown(c):
     return sendfile_misses_a_running_append_that_a_read_has_shown(c, 2)
 
 
-@case(bug="W4")
+@case(bug="W4", promise="N96")
 def mapping_of_an_append_gets_sigbus(c):
     """The reader learns the new length from the writer, as through a message or an index."""
     put(c.b + "/f", b"o" * PAGE)
@@ -74,7 +76,7 @@ def mapping_of_an_append_gets_sigbus(c):
         return f"a program died of {signal.Signals(os.WTERMSIG(status)).name} in bytes that another mount's write had added"
 
 
-@case(bug="W4")
+@case(bug="W4", promise="N91")
 def offset_after_an_append(c):
     put(c.a + "/log", b"")
     fds, wrong = [os.open(mount + "/log", os.O_WRONLY | os.O_APPEND) for mount in (c.a, c.b)], 0
@@ -85,7 +87,7 @@ def offset_after_an_append(c):
         return f"two mounts appended by turns, and {wrong} of 20 times the offset was not the end of the record"
 
 
-@case(bug="W4")
+@case(bug="W4", promise="N91")
 def offset_after_an_append_that_began_before_its_mount_had_heard(c):
     fd = opened_on_a(c, os.O_WRONLY | os.O_APPEND)
     behind_a_frozen_mount(c, lambda it: os.pwrite(it, b"B" * 100, 100), lambda: os.write(fd, b"A" * 100))
@@ -93,7 +95,7 @@ def offset_after_an_append_that_began_before_its_mount_had_heard(c):
         return f"an append that ended at 300 left the offset at {offset}"
 
 
-@case(bug="W4", fails="sometimes")
+@case(bug="W4", promise="N91", fails="sometimes")
 def offset_after_such_an_append_by_a_traced_thread(c):
     def append():
         PTRACE_SEIZE, thread, (is_traced, says) = 0x4206, threading.get_native_id(), os.pipe()
@@ -107,7 +109,7 @@ def offset_after_such_an_append_by_a_traced_thread(c):
         return f"an append that ended at 300 left the offset at {offset}"
 
 
-@case(bug="W4")
+@case(bug="W4", promise="N91")
 def offsets_of_racing_appends(c):
     """Each process keeps an index of its records, as by `tell`. Some are cut into several requests."""
     def append_and_index(mount, letter):
@@ -127,7 +129,7 @@ def offsets_of_racing_appends(c):
         return f"after {wrong} of 600 racing appends, the offset was not the end of the record"
 
 
-@case(bug="W4")
+@case(bug="W4", promise="N91")
 def offset_of_a_lone_append_after_a_race(c):
     put(c.a + "/log", b"")
     ours, theirs = (os.open(mount + "/log", os.O_WRONLY | os.O_APPEND) for mount in (c.a, c.b))
@@ -163,7 +165,7 @@ def sendfile_misses_the_append_of_a_dead_writer_after_a_move(c):
         return f"4 s after a read on another mount had given {size} bytes, sendfile gave {sent}"
 
 
-@case(*IN_MEMORY, small="1G", bug="W1")
+@case(*IN_MEMORY, small="1G", bug="W1", promise="B3")
 def sendfile_misses_a_synced_append_with_no_fault(c):
     """With 200 changes instead of 257 all is well."""
     for attempt in range(3):
@@ -187,7 +189,7 @@ def synced_append(path, data):
     os.write(fd, data), os.fsync(fd), os.close(fd)
 
 
-@case(*IN_MEMORY, small="1G", bug="W1")
+@case(*IN_MEMORY, small="1G", bug="W1", promise="B3")
 def sendfile_misses_a_synced_append_in_a_directory_that_is_being_filled(c):
     for attempt in range(3):
         os.mkdir(c.a + (shot := f"/shot{attempt}"))

@@ -4,6 +4,7 @@ from harness import case, error_of, put, timed
 from helpers.constants import SHORT_LEASE
 from helpers.files import size_without_sync
 
+PROMISE = "B4"
 LONG_LEASE = ("--write-lease", "60s")
 # Linux asks the mount for these.
 ASKED = {"fstat": lambda fd: os.fstat(fd).st_size, "SEEK_END": lambda fd: os.lseek(fd, 0, os.SEEK_END),
@@ -30,7 +31,7 @@ def size_goes_back_when_its_writer_dies(c):
     return goes_back(c, ASKED, lambda: c.signal("mount-0", signal.SIGKILL))
 
 
-@case(*SHORT_LEASE, bug="U6")
+@case(*SHORT_LEASE, bug="U6", promise="B5")
 def mtime_of_an_overwrite_goes_back_when_its_writer_dies(c):
     put(c.a + "/frame", b"old")
     os.write(os.open(c.a + "/frame", os.O_WRONLY), b"new")
@@ -80,7 +81,7 @@ def size_of_kept_writes_goes_back_in_a_pause(c):
         return f"the size went back from {shown} to {later[0]}"
 
 
-@case(*LONG_LEASE, bug="H308")
+@case(*LONG_LEASE, bug="H308", promise="D15")
 def fsync_of_a_directory_waits_out_a_dead_writer(c):
     os.mkdir(c.a + "/shot")
     frames = [os.open(f"{c.a}/shot/{n}", os.O_WRONLY | os.O_CREAT) for n in range(2)]
@@ -94,7 +95,7 @@ def fsync_of_a_directory_waits_out_a_dead_writer(c):
         return "the sync waited for the write lease of a file that it does not concern"
 
 
-@case(*LONG_LEASE, bug="H309")
+@case(*LONG_LEASE, bug="H309", promise="D15")
 def stat_waits_out_a_dead_writer_that_had_nothing_buffered(c):
     os.mkdir(c.a + "/shot")
     os.write(seen := os.open(c.a + "/shot/seen", os.O_WRONLY | os.O_CREAT), b"pixels")

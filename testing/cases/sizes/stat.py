@@ -7,10 +7,11 @@ from helpers.mounts import another_mount
 from helpers.processes import compiled, pauser
 from helpers.starving import crowded_core, feed
 
+PROMISE = "B4"
 SMALL_DATA_STORE = ("--store", "{dir}/metadata,data={small}/data")
 
 
-@case(bug="W6")
+@case(bug="W6", promise="B5")
 def truncate_turns_mtime_back(c):
     """One machine's clock is a minute slow."""
     slow_clock = dict(os.environ, LD_PRELOAD=glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0], FAKETIME="-60",
@@ -52,7 +53,7 @@ def size_of_kept_writes_goes_back(c):
         return f"the size went back to {size}, after " + " and ".join(wrong)
 
 
-@case(bug="W8")
+@case(bug="W8", promise="N97")
 def directory_mtime_is_old_after_fsync(c):
     pause = pauser(c, 1.5, "mount-0")
     os.mkdir(c.b + "/shot")
@@ -68,7 +69,7 @@ def directory_mtime_is_old_after_fsync(c):
         return "after a create and an fsync of its directory, another mount showed that directory's old mtime"
 
 
-@case(*SHORT_LEASE, *SMALL_DATA_STORE, small="64M", bug="W7")
+@case(*SHORT_LEASE, *SMALL_DATA_STORE, small="64M", bug="W7", promise="D29")
 def size_of_refused_writes_is_shown(c):
     """One file is open for reading on mount B, one only for writing, and one not at all. They end with a page, where the page cache may cut a write short."""
     for name in "rwn":
@@ -115,7 +116,7 @@ def starved_lseek_gives_an_invented_size(c):
         return f"lseek gave {end} for the end of a file of 100 bytes"
 
 
-@case("--store", "{dir}/store", bug="H71")
+@case("--store", "{dir}/store", bug="H71", promise="D15")
 def size_is_invented_behind_a_truncate_that_waits_for_a_fetch(c):
     """A lease on the file's block keeps the fetch waiting. Then an outage begins."""
     put(c.b + "/f", b"o" * 300 * PAGE)
@@ -146,7 +147,7 @@ def size_is_invented_behind_a_truncate_that_waits_for_a_fetch(c):
         return f"7 s after an outage, a truncate and a read of one mount were still waiting for each other, or the read had failed: {failures}"
 
 
-@case("--servers", "1", bug="K62", fails="sometimes")
+@case("--servers", "1", bug="K62", promise="D16", fails="sometimes")
 def lseek_waits_behind_a_write_of_its_own_mount(c):
     """A frozen mount has the right to buffer. The write may wait a write lease for that, but a call that only looks may not."""
     put(c.b + "/f", b"o" * PAGE)
@@ -180,7 +181,7 @@ def size_goes_back_while_its_writer_is_paused(c):
             return f"stat showed {first.st_size} bytes on one mount, then {second.st_size} on another, and then {os.stat(c.b + name).st_size}"
 
 
-@case(bug="W5")
+@case(bug="W5", promise="N86")
 def end_that_a_seek_for_a_hole_has_shown_goes_back(c):
     put(c.a + "/f", b"x" * 100)
     time.sleep(2)
@@ -206,7 +207,7 @@ def end_that_is_read_goes_back(c, write_flags):
         return f"a read showed {first} bytes on one mount, and then stat showed {second} on another"
 
 
-@case(bug="W221")
+@case(bug="W221", promise="N86")
 def end_that_a_read_has_shown_goes_back(c):
     return end_that_is_read_goes_back(c, os.O_WRONLY | os.O_APPEND)
 
@@ -223,7 +224,7 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 }"""
 
 
-@case(*IN_MEMORY, small="1G", bug="W6")
+@case(*IN_MEMORY, small="1G", bug="W6", promise="B5")
 def slow_clock_sets_mtime_back(c):
     subprocess.run(["cc", "-shared", "-fPIC", "-o", c.dir + "/slow.so", "-xc", "-"], input=SLOW_CLOCK, text=True, check=True)
     c.signal("mount-1", signal.SIGTERM)

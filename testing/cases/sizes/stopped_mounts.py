@@ -6,6 +6,8 @@ from helpers.constants import MNT_FORCE, PAGE, SHORT_LEASE
 from helpers.containers import Container
 from helpers.processes import is_stopped, wait_until
 
+PROMISE = "N89"
+
 
 def read_on_a_frozen_mount(c, prepare, with_its_children=False):
     """Another mount replaces and syncs a cached page. The read may wait until its mount is woken, or fail."""
@@ -27,7 +29,7 @@ def read_on_a_frozen_mount(c, prepare, with_its_children=False):
         return "after another mount's fsync had returned, a mount whose process was frozen showed the bytes that it had replaced"
 
 
-@case(*SHORT_LEASE, bug="W22")
+@case(*SHORT_LEASE, bug="W22", promise="D40")
 def mapping_on_a_frozen_mount_shows_replaced_bytes(c):
     return read_on_a_frozen_mount(c, lambda fd: (lambda pages=mmap.mmap(fd, PAGE, prot=mmap.PROT_READ): pages[:]))
 
@@ -41,13 +43,13 @@ def sendfile_on_a_frozen_mount_sends_replaced_bytes(c):
     return read_on_a_frozen_mount(c, lambda fd: lambda: send(fd))
 
 
-@case(*SHORT_LEASE, bug="W22")
+@case(*SHORT_LEASE, bug="W22", promise="D40")
 def mapping_on_a_mount_that_is_frozen_with_its_deputy(c):
     """By signals, as a shell or a batch system stops a tree of processes."""
     return read_on_a_frozen_mount(c, lambda fd: (lambda pages=mmap.mmap(fd, PAGE, prot=mmap.PROT_READ): pages[:]), True)
 
 
-@case(*SHORT_LEASE, bug="W22", fails="sometimes")
+@case(*SHORT_LEASE, bug="W22", promise="D40", fails="sometimes")
 def mapping_on_a_mount_whose_deputy_cannot_run(c):
     """A tracer stands for the pause of their container, since no signal ends its stop."""
     PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -237,7 +239,7 @@ def cached_pages(pages):
     return sum(flag & 1 for flag in flags.raw)
 
 
-@case("--read-lease", "8s", "--write-lease", "120s", bug="W22")
+@case("--read-lease", "8s", "--write-lease", "120s", bug="W22", promise="D40")
 def frozen_mount_loses_its_old_pages_and_none_of_its_stores(c):
     """One page of the first file is being fetched, which stops a drop. The last was cached before it was opened."""
     size, names = 256 * PAGE, [f"/{n}" for n in range(20)]
@@ -261,7 +263,7 @@ def frozen_mount_loses_its_old_pages_and_none_of_its_stores(c):
         return "a mount that had been frozen showed old bytes, or had lost a store"
 
 
-@case("--servers", "1", "--read-lease", "8s", "--write-lease", "120s", bug="W22")
+@case("--servers", "1", "--read-lease", "8s", "--write-lease", "120s", bug="W22", promise="D40")
 def frozen_mount_keeps_old_pages_behind_many_fetches(c):
     """Each of those stops a drop."""
     names = [f"/{n}" for n in range(600)]
@@ -283,7 +285,7 @@ def frozen_mount_keeps_old_pages_behind_many_fetches(c):
         return f"after another mount's fsync had returned, a frozen mount still had the old page of {left} of {len(mappings)} files"
 
 
-@case("--servers", "1", "--mounts", "1", bug="W90", kernel="6.12")
+@case("--servers", "1", "--mounts", "1", bug="W90", promise="D75", kernel="6.12")
 def killed_first_process_of_a_container_hangs_its_callers(c):
     """Its watchdog is killed a moment later, with the pid namespace. The mount has dirty pages then."""
     def store():

@@ -5,10 +5,11 @@ from helpers.constants import PAGE
 from helpers.files import address_of, mapped
 from helpers.mounts import with_late_notices
 
+PROMISE = "D35"
 FALLOC_FL_ZERO_RANGE = 0x10
 
 
-@case(bug="W21")
+@case(bug="W21", promise="D45")
 def refused_zero_range_has_zeroed_the_file(c):
     put(c.a + "/f", b"x" * 10000)
     fd = os.open(c.a + "/f", os.O_RDWR)
@@ -54,7 +55,7 @@ def read_beside_a_truncate_whose_drop_is_late_gives_zeros(c):
     return read_beside_the_truncate_of_a_dirty_page_gives_zeros(c, truncate=lambda *it: with_late_notices(c, 1, os.ftruncate, *it))
 
 
-@case("--read-lease", "20s", "--write-lease", "120s", bug="K37")
+@case("--read-lease", "20s", "--write-lease", "120s", bug="K37", promise="D40")
 def truncate_of_a_dirty_page_leaves_a_slow_mount_behind(c, meanwhile=lambda: None):
     put(c.a + "/f", b"x" * PAGE)
     theirs = mmap.mmap(os.open(c.b + "/f", os.O_RDONLY), PAGE, access=mmap.ACCESS_READ)
@@ -71,7 +72,7 @@ def truncate_of_a_dirty_page_leaves_a_slow_mount_behind(c, meanwhile=lambda: Non
         return "a truncate had returned, and a mapping on another mount showed what it had cut off"
 
 
-@case("--read-lease", "20s", "--write-lease", "120s", "--mounts", "3", bug="K37")
+@case("--read-lease", "20s", "--write-lease", "120s", "--mounts", "3", bug="K37", promise="D40")
 def truncate_that_a_third_mount_waits_for_leaves_a_slow_mount_behind(c):
     def load():
         """By a call that lets this process's other threads run while it waits."""

@@ -5,8 +5,10 @@ from helpers.commands import begin, beside, command, must
 from helpers.processes import wait_until
 from helpers.stores import frame, shown, within
 
+PROMISE = "N8"
 
-@case("--read-lease", "8s", "--write-lease", "60s", bug="W442")
+
+@case("--read-lease", "8s", "--write-lease", "60s", bug="W442", promise="N7")
 def snapshot_whose_deletion_was_never_stored(c):
     """The volume's server loses its store and dies, while one snapshot is being taken and another deleted."""
     must(c, "volume", "create", "/v"), os.mkdir(c.a + "/v/shot")
@@ -25,7 +27,7 @@ def snapshot_whose_deletion_was_never_stored(c):
         return f"v@old is still listed, but its file gives {shown(left)}"
 
 
-@case("--servers", "1", bug="H310")
+@case("--servers", "1", bug="H310", promise="D45")
 def seek_over_a_huge_hole_in_a_snapshot(c):
     must(c, "volume", "create", "/show")
     fd = os.open(c.a + "/show/sparse", os.O_WRONLY | os.O_CREAT)
@@ -57,7 +59,7 @@ def mtime_of_the_list_of_snapshots_differs_between_mounts(c):
         return f"two mounts have shown {times}"
 
 
-@case("--servers", "1", bug="U15")
+@case("--servers", "1", bug="U15", promise="N9")
 def access_calls_a_snapshot_writable(c):
     must(c, "volume", "create", "/show"), put(c.a + "/show/frame", b"pixels"), must(c, "snapshot", "create", "show@night")
     if os.access(c.b + "/show/.snapshot/night/frame", os.W_OK):
@@ -83,7 +85,7 @@ def mtime_of_the_list_of_snapshots_goes_back(c):
         return "a restart has changed the mtime of .snapshot"
 
 
-@case(*WITHOUT_KEEPERS, "--servers", "2", "--mounts", "0", bug="P650")
+@case(*WITHOUT_KEEPERS, "--servers", "2", "--mounts", "0", bug="P650", promise="N7")
 def snapshot_after_a_log_has_lost_many(c):
     """Only a log of objects can lose one record in its middle."""
     must(c, "volume", "create", "/v"), must(c, "import", beside(c, "empty"), "/v/shot"), must(c, "pin", "/v/shot", "--to", "server-1")

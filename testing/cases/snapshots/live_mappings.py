@@ -3,6 +3,8 @@ import json, mmap, os, time
 from harness import case, child, get, put
 from helpers.commands import must
 
+PROMISE = "N5"
+
 
 @case("--servers", "1", bug="W445")
 def snapshot_lacks_stores_into_a_mapping_and_counts_none(c):

@@ -4,6 +4,7 @@ from harness import BATON, background, case, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import address, frame, mount, serve, start, within
 
+PROMISE = "N72"
 NO_CLUSTER = ("--servers", "1", "--mounts", "0")
 FULL_BUCKET = 200, {"x-rgw-bytes-used": 990 << 20, "x-rgw-quota-bucket-size": 1000 << 20}, b""
 USUAL = Bucket.apply
@@ -99,7 +100,7 @@ def swap_that_creates_on_a_server_that_is_full_at_the_start(c):
         return "a server has joined by a swap, on a store whose conditions it could not try"
 
 
-@case(*NO_CLUSTER, bug="H202")
+@case(*NO_CLUSTER, bug="H202", promise="D28")
 def refusals_of_blocks_that_last(c):
     node = mounted(c, bucket(c))
     for number, (answer, expected) in enumerate([
@@ -116,7 +117,7 @@ def refusals_of_blocks_that_last(c):
             return f"the bucket answered {answer}, and a write and its fsync gave {outcome}, not {expected}"
 
 
-@case(*NO_CLUSTER, bug="H202")
+@case(*NO_CLUSTER, bug="H202", promise="D17")
 def refusals_of_blocks_that_pass(c):
     node = mounted(c, bucket(c))
     for number, answer in enumerate([refusal(400, "RequestTimeout"), refusal(429, "RateLimit", "Quota exceeded"), refusal(503, "SlowDown")]):
@@ -150,17 +151,17 @@ def df_over_tls(c, settings):
         return f"files can be written, but statfs gave {outcome}"
 
 
-@case(*NO_CLUSTER, bug="H203")
+@case(*NO_CLUSTER, bug="H203", promise="N104")
 def df_with_a_certificate_that_is_not_checked(c):
     return df_over_tls(c, "AWS_ALLOW_INVALID_CERTIFICATES=true")
 
 
-@case(*NO_CLUSTER, bug="H203")
+@case(*NO_CLUSTER, bug="H203", promise="N104")
 def df_with_a_certificate_of_a_private_authority(c):
     return df_over_tls(c, f"AWS_CA_BUNDLE={c.dir}/ca.pem")
 
 
-@case(*NO_CLUSTER, bug="W207")
+@case(*NO_CLUSTER, bug="W207", promise="N104")
 def full_bucket_that_stops_giving_figures(c):
     instead(lambda method, *_: method == "HEAD" and FULL_BUCKET)
     node = mounted(c, bucket(c))
@@ -174,7 +175,7 @@ def full_bucket_that_stops_giving_figures(c):
             return f"after a {answer[0]}, a block has gone into the reserve"
 
 
-@case(*NO_CLUSTER, bug="W207")
+@case(*NO_CLUSTER, bug="W207", promise="N104")
 def keys_that_may_not_ask_for_figures(c):
     instead(lambda method, *_: method == "HEAD" and (403, {}, b""))
     put((node := mounted(c, bucket(c))) + "/frame", frame("x"))

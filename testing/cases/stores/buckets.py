@@ -4,15 +4,17 @@ from harness import BATON, case, error_of, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import WRITE_BACK, address, frame, mount, serve, settle_on_pages, shown, start, stop, within
 
+PROMISE = "D30"
 
-@case("--servers", "1", "--mounts", "0", bug="L20")
+
+@case("--servers", "1", "--mounts", "0", bug="L20", promise="D59")
 def format_with_a_data_store_that_ignores_conditions(c):
     Bucket.ignores_conditions, data = True, bucket(c)
     if run(BATON, "format", f"{c.dir}/first,data={data}") == 0 and run(BATON, "format", f"{c.dir}/second,data={data}") == 0:
         return "format gave one data store to two file systems, each of which takes the other's blocks for garbage"
 
 
-@case("--servers", "1", "--mounts", "0", bug="W19")
+@case("--servers", "1", "--mounts", "0", bug="W19", promise="D8")
 def late_writes_bring_a_removed_directory_back(c):
     """On S3, the first tries of a head's creation and of its first swap time out, and arrive after it has been deleted."""
     url, at, head, seen = bucket(c), address(), "/b/dir/i05", set()
@@ -42,7 +44,7 @@ def late_writes_bring_a_removed_directory_back(c):
         return "a removed directory has come back, and fsck says: " + (fsck.stdout + fsck.stderr).splitlines()[0]
 
 
-@case("--servers", "1", "--mounts", "0", bug="L55")
+@case("--servers", "1", "--mounts", "0", bug="L55", promise="B16")
 def bucket_that_answers_409(c):
     """A bucket that is busy says "OperationAborted", here to the first try of each block that a server compacts."""
     url, apply, refused = bucket(c), Bucket.apply, set()
@@ -67,7 +69,7 @@ def bucket_that_answers_409(c):
         return f"a synced file gives {shown(left)}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="L56")
+@case("--servers", "1", "--mounts", "0", bug="L56", promise="D59")
 def bucket_that_has_moved_to_a_server_that_ignores_conditions(c):
     assert run(BATON, "format", url := bucket(c)) == 0
     Bucket.ignores_conditions = True
@@ -76,7 +78,7 @@ def bucket_that_has_moved_to_a_server_that_ignores_conditions(c):
     assert b"ignores conditional writes" in get(c.dir + "/log/s3.log")
 
 
-@case("--servers", "1", "--mounts", "0", bug="W19")
+@case("--servers", "1", "--mounts", "0", bug="W19", promise="D17")
 def proxy_that_answers_404(c):
     """A load balancer before the bucket has lost its backends for a while."""
     url, at, apply = bucket(c), address(), Bucket.apply
@@ -111,12 +113,12 @@ def write_while_the_bucket_is_ahead(c, seconds, patience):
     return outcome and f"a synced write ended in {outcome}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="H112")
+@case("--servers", "1", "--mounts", "0", bug="H112", promise="D62")
 def clock_of_a_bucket_is_wrong_for_a_while(c):
     return write_while_the_bucket_is_ahead(c, 4, 60)
 
 
-@case("--servers", "1", "--mounts", "0", bug="H112", fails="always")
+@case("--servers", "1", "--mounts", "0", bug="H112", promise="D62", fails="always")
 def clock_of_a_bucket_stays_wrong(c):
     return write_while_the_bucket_is_ahead(c, 1000, 6)
 
@@ -176,7 +178,7 @@ def files_use_up_a_quota_of_objects_that_the_bucket_does_not_show(c):
             return f"with {len(Bucket.objects)} objects of {quota}, a removal gave {error}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="H117", fails="always")
+@case("--servers", "1", "--mounts", "0", bug="H117", promise="N30", fails="always")
 def quota_that_is_switched_off_refuses_writes(c):
     """The bucket still tells of it, as radosgw does."""
     url, apply, quota = bucket(c), Bucket.apply, [-1]
@@ -196,7 +198,7 @@ def quota_that_is_switched_off_refuses_writes(c):
         time.sleep(0.1)
 
 
-@case("--servers", "1", "--mounts", "0", bug="H117")
+@case("--servers", "1", "--mounts", "0", bug="H117", promise="N30")
 def operator_says_that_a_quota_is_switched_off(c):
     url, apply = bucket(c), Bucket.apply
     figures = {"x-rgw-object-count": 9, "x-rgw-quota-bucket-objects": 1, "x-rgw-bytes-used": 9, "x-rgw-quota-bucket-size": 1}
@@ -209,7 +211,7 @@ def operator_says_that_a_quota_is_switched_off(c):
         return f"a write that the bucket would take gave {error}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="H116")
+@case("--servers", "1", "--mounts", "0", bug="H116", promise="D17")
 def read_that_takes_longer_than_the_store_may_be_silent(c):
     url = bucket(c)
     assert run(BATON, "format", url) == 0

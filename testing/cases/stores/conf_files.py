@@ -4,6 +4,7 @@ from harness import BATON, background, case, put
 from helpers.buckets import another_bucket
 from helpers.commands import must, start_again_on
 
+PROMISE = "N112"
 BARE = ("--servers", "1", "--mounts", "0")
 KEYS = "AWS_ACCESS_KEY_ID=farm\nAWS_SECRET_ACCESS_KEY=s\n"
 

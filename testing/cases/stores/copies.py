@@ -6,6 +6,8 @@ from helpers.constants import SHORT_LEASE
 from helpers.gateways import APART, start_process, what_is_wrong_with
 from helpers.stores import SPLIT, address, adopt, back_up, copy, frame, mount, serve, servers, shown, start, stop, stop_servers, up, within
 
+PROMISE = "N71"
+
 
 def copy_for_a_drill(c):
     """As docs/operations.md says: both stores are copied while no server runs, and the copies are adopted."""
@@ -111,7 +113,7 @@ def one_server_left_on_the_old_store(c):
             return f"after the crash of one server, a synced file gives {shown(left)}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L5")
+@case(*SHORT_LEASE, *SPLIT, bug="L5", promise="N69")
 def adopt_of_the_original_with_a_drills_blocks(c):
     """The operator of a drill forgets to change the URL's first half: just after the copy, and again once production has gone on."""
     put(c.a + "/frame", frame("p"))
@@ -154,7 +156,7 @@ def half_a_copy_after_a_change_of_disks(c):
         return f"a server has served it, and a file that was synced there gives {shown(within(20, get, c.b + '/frame'))}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="L5")
+@case("--servers", "1", "--mounts", "0", bug="L5", promise="N69")
 def adopt_that_is_killed_at_each_of_its_writes(c):
     """The metadata is restored from a copy, and the data store is a bucket."""
     data, apply = bucket(c), Bucket.apply
@@ -184,7 +186,7 @@ def adopt_that_is_killed_at_each_of_its_writes(c):
         return f"a file gives {shown(left)}"
 
 
-@case(*SHORT_LEASE, bug="L5")
+@case(*SHORT_LEASE, bug="L5", promise="N70")
 def adopt_of_a_stopped_original(c):
     """The servers are stopped for a drill's copy, and `adopt` is run where the URL leads to the original."""
     fd = os.open(c.a + "/frame", os.O_WRONLY | os.O_CREAT)
@@ -198,7 +200,7 @@ def adopt_of_a_stopped_original(c):
         assert run(BATON, "adopt", c.dir + "/store", "--discard-newer", "--in-place") == 0, "that is how a backup in its place is adopted"
 
 
-@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, bug="L5")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, bug="L5", promise="N68")
 def restore_on_top_of_a_log_that_has_not_been_trimmed(c):
     """A log of objects is then whole, as that of a stopped original is. A replicated one may be of two times."""
     put(c.a + "/f", b"backed up")

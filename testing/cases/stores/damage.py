@@ -4,6 +4,8 @@ from harness import BATON, case, error_of, get, put, run
 from helpers.commands import must
 from helpers.stores import address, frame, mount, said, serve, servers, stop, up, within
 
+PROMISE = "D77"
+
 
 def read_damaged_blocks(c, names):
     """Returns what each block had, by its path."""
@@ -114,7 +116,7 @@ def read_what_the_disk_has_lost(c, pattern, read):
         return f"a read ended in {outcome!r:.40}"
 
 
-@case("--servers", "1", "--mounts", "0", small="128M", bug="H113")
+@case("--servers", "1", "--mounts", "0", small="128M", bug="H113", promise="D50")
 def block_that_the_disk_cannot_read(c):
     return read_what_the_disk_has_lost(c, "/data/_*/*+", lambda node: get(node + "/d/needle"))
 
@@ -138,7 +140,7 @@ def start_with_an_unreadable_object(c, name, is_inode_sound=False):
     return mount(c, "node", serve(c, store, "first")), get(c.dir + "/log/first.log")
 
 
-@case("--servers", "1", "--mounts", "0", small="128M", bug="H113")
+@case("--servers", "1", "--mounts", "0", small="128M", bug="H113", promise="D58")
 def record_that_nobody_needs_and_the_disk_cannot_read(c):
     node, log = start_with_an_unreadable_object(c, "log/9/0000000000000000+")
     if b"not listed in full" in log:
@@ -146,14 +148,14 @@ def record_that_nobody_needs_and_the_disk_cannot_read(c):
     put(node + "/new", b"x")
 
 
-@case("--servers", "1", "--mounts", "0", small="128M", bug="H113")
+@case("--servers", "1", "--mounts", "0", small="128M", bug="H113", promise="D58")
 def end_that_the_disk_cannot_read(c):
     node, _ = start_with_an_unreadable_object(c, "end/0+", is_inode_sound=True)
     if outcome := within(15, put, node + "/new", b"x"):
         return f"the note of the log's end is not replaced, and a change ends in {outcome}"
 
 
-@case("--servers", "1", "--mounts", "0", small="128M", bug="H113")
+@case("--servers", "1", "--mounts", "0", small="128M", bug="H113", promise="D58")
 def end_that_the_disk_can_neither_read_nor_replace(c):
     node, _ = start_with_an_unreadable_object(c, "end/0+")
     if (outcome := within(15, put, node + "/new", b"x")) != "EIO":

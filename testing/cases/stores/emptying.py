@@ -4,6 +4,7 @@ from harness import case, error_of, put
 from helpers.commands import begin, beside, command, must
 from helpers.processes import wait_until
 
+PROMISE = "D30"
 MIB = 1 << 20
 
 

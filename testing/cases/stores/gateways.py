@@ -4,6 +4,8 @@ from harness import BATON, case, libc, put, run
 from helpers.constants import CLONE_NEWNET
 from helpers.gateways import APART, failure_within, settings, start_process
 
+PROMISE = "D18"
+
 
 def restart_gateway(c, number, *wrapper):
     name = f"gateway-{number}"

@@ -4,6 +4,7 @@ from harness import BATON, case, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import address, copy, mount, put_back, start, stop, within
 
+PROMISE = "D59"
 NO_CLUSTER = ("--servers", "1", "--mounts", "0")
 SERVES, WAITS, REFUSES = b" serving shard=0", b"waiting for another server", b"has been seen to go further"
 
@@ -60,7 +61,7 @@ def sync_a_file(c, name, *flags, **more):
     stop(c, "mount-" + name)
 
 
-@case(*NO_CLUSTER, bug="L5")
+@case(*NO_CLUSTER, bug="L5", promise="B15")
 def server_with_an_empty_disk_waits_for_one_with_a_note(c):
     backed_up(c)
     machine(c, "new")
@@ -70,7 +71,7 @@ def server_with_an_empty_disk_waits_for_one_with_a_note(c):
     assert first_of(c, "new", b" serving shard=1")
 
 
-@case(*NO_CLUSTER, small="64M", bug="L5")
+@case(*NO_CLUSTER, small="64M", bug="L5", promise="B15")
 def server_with_an_empty_disk_joins_on_a_full_store(c):
     assert run(BATON, "format", store := c.small + "/film", "--read-lease", "1s") == 0
     machine(c, "first", store=store), first_of(c, "first", SERVES)

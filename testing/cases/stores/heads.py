@@ -9,6 +9,7 @@ from helpers.stores import (
     stop, up, within,
 )
 
+PROMISE = "D58"
 CEPH_LOCAL = os.path.abspath("scripts/ceph-local")
 
 
@@ -107,7 +108,7 @@ def log_after_fsyncs(c, count):
     return 64 * sum(name.startswith("log/0/") for name in rados("ls"))
 
 
-@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "0", bug="H6")
+@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "0", bug="H6", promise="B10")
 def checkpoint_that_rados_refuses(c):
     """Eight busy directories move to one server at the same time. The objects of a log show whether it is trimmed."""
     def play(url):
@@ -133,7 +134,7 @@ def checkpoint_that_rados_refuses(c):
     return on_rados(c, play)
 
 
-@case("--servers", "1", "--mounts", "0", bug="H6")
+@case("--servers", "1", "--mounts", "0", bug="H6", promise="B10")
 def checkpoint_from_a_slow_store(c):
     """The store is well, but sends 1.5 MB/s on each connection, so that the checkpoint takes 14 s."""
     url, at = bucket(c), address()
@@ -152,7 +153,7 @@ def checkpoint_from_a_slow_store(c):
         return f"80 s after a restart of the server, an fsync has given {outcome}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L18", twin=True)
+@case(*SHORT_LEASE, *SPLIT, bug="L18", promise="B16", twin=True)
 def takeover_while_the_data_store_is_away(c):
     """The store comes back from an outage without the end of a log, and its data half comes back later."""
     time.sleep(2)
@@ -184,7 +185,7 @@ def older_head_of_the_root(c):
         return f"an older head of the root is believed, and it lists {os.listdir(c.b)}"
 
 
-@case(*SHORT_LEASE, bug="W18")
+@case(*SHORT_LEASE, bug="W18", promise="D61")
 def fsck_after_a_cached_head_is_lost(c):
     os.mkdir(c.a + "/shows")
     put(c.a + "/shows/frame", frame("p"))
@@ -196,7 +197,7 @@ def fsck_after_a_cached_head_is_lost(c):
             return f"fsck --deep found all sound, and after a restart a synced file gives {shown(left)}"
 
 
-@case(*SHORT_LEASE, bug="W18")
+@case(*SHORT_LEASE, bug="W18", promise="D61")
 def fsck_after_a_cached_head_is_lost_beside_an_unwritten_one(c):
     os.mkdir(c.a + "/shows")
     put(c.a + "/shows/frame", frame("p"))
@@ -208,7 +209,7 @@ def fsck_after_a_cached_head_is_lost_beside_an_unwritten_one(c):
         return "fsck found all sound"
 
 
-@case(*SHORT_LEASE, "--servers", "1", "--mounts", "1", bug="W18")
+@case(*SHORT_LEASE, "--servers", "1", "--mounts", "1", bug="W18", promise="D61")
 def fsck_after_a_cached_head_has_gone_back(c):
     older = {path: get(path) for path in [c.dir + "/store/dir/i+"]}
     put(c.a + "/frame", frame("p"))
@@ -242,7 +243,7 @@ def older_head_with_nothing_beside_it(c):
     assert sorted(os.listdir(c.b + "/shot")) == ["one", "two"]
 
 
-@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L19", twin=True)
+@case(*SHORT_LEASE, *SPLIT, "--servers", "1", bug="L19", promise="B16", twin=True)
 def log_that_loses_what_its_anchor_has_yet_to_cover(c):
     """Putting the anchor back stands for a crash of every server before its next write."""
     time.sleep(2)
@@ -256,7 +257,7 @@ def log_that_loses_what_its_anchor_has_yet_to_cover(c):
         return "a file that was synced just before every server died is gone with the end of the log"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="H60")
+@case(*SHORT_LEASE, *SPLIT, bug="H60", promise="D75")
 def successor_that_alone_has_lost_the_data_store(c):
     """It waits for the anchor, which the third server could read."""
     put(c.a + "/before", b"x")
@@ -268,7 +269,7 @@ def successor_that_alone_has_lost_the_data_store(c):
         return f"a server died, and although another has all of the store, an fsync gave {outcome}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="H60")
+@case(*SHORT_LEASE, *SPLIT, bug="H60", promise="D77")
 def status_while_a_takeover_waits_for_the_data_store(c):
     os.rename(c.dir + "/data", c.dir + "/data-away")
     stop(c, "server-0", how=signal.SIGKILL)
@@ -280,7 +281,7 @@ def status_while_a_takeover_waits_for_the_data_store(c):
     return "status does not say why a shard is not served"
 
 
-@case(*WITHOUT_KEEPERS, "--servers", "2", "--mounts", "1", bug="W107")
+@case(*WITHOUT_KEEPERS, "--servers", "2", "--mounts", "1", bug="W107", promise="D61")
 def fsck_of_a_shard_that_cannot_start(c):
     """`store_that_lacks_a_run` does the same to a replicated log."""
     os.mkdir(c.a + "/shot")
@@ -298,7 +299,7 @@ def fsck_of_a_shard_that_cannot_start(c):
         return f"a log record is lost and another object is junk, and fsck says {report!r}"
 
 
-@case(*WITHOUT_KEEPERS, *ALONE, bug="W107")
+@case(*WITHOUT_KEEPERS, *ALONE, bug="W107", promise="D61")
 def fsck_after_the_metadata_has_moved_out_of_the_store(c):
     """The old pages are left among the blocks. What becomes of them matters to nobody. Its server is started by hand, and alone."""
     assert c.baton("down", c.dir) == 0
@@ -311,7 +312,7 @@ def fsck_after_the_metadata_has_moved_out_of_the_store(c):
         return f"fsck has gone by the metadata that is no longer in use, and says {report!r}"
 
 
-@case("--servers", "1", "--mounts", "1", "--store", "{small}/meta,data={small}/data", small="1G", bug="W107")
+@case("--servers", "1", "--mounts", "1", "--store", "{small}/meta,data={small}/data", small="1G", bug="W107", promise="D61")
 def fsck_beside_renames_above_hard_links(c):
     def wander(name, at):
         while True:

@@ -4,6 +4,7 @@ from harness import BATON, WITHOUT_KEEPERS, case, get, put, run
 from helpers.constants import SHORT_LEASE
 from helpers.stores import SPLIT, copy, put_back, records, replace_the_machines, said, serve, stop, up, within
 
+PROMISE = "D59"
 ONE = (*SHORT_LEASE, "--servers", "1", "--mounts", "1")
 
 
@@ -40,7 +41,7 @@ def metadata_put_back_under_servers_with_empty_disks(c):
     assert c.baton("up", c.dir, "--trust-store") == 0 and c.baton("down", c.dir) == 0 and up(c, 100)
 
 
-@case(*WITHOUT_KEEPERS, *ONE, bug="U3")
+@case(*WITHOUT_KEEPERS, *ONE, bug="U3", promise="D54")
 def server_needs_no_disk_for_its_note(c):
     """With keepers it needs no note."""
     assert c.baton("down", c.dir) == 0
@@ -49,7 +50,7 @@ def server_needs_no_disk_for_its_note(c):
         return "a server that cannot write its note does not serve"
 
 
-@case("--servers", "1", "--mounts", "0", bug="U5")
+@case("--servers", "1", "--mounts", "0", bug="U5", promise="N68")
 def old_backup_on_top_of_a_log_without_landmarks(c):
     """The later record lies where no replay looks, so only its name matters."""
     os.mkdir(top := c.dir + "/old")

@@ -4,6 +4,7 @@ from harness import BATON, case, get, put, run
 from helpers.buckets import Bucket, bucket
 from helpers.stores import frame, mount, said, serve, shown, stop, within
 
+PROMISE = "B16"
 NO_CLUSTER = ("--servers", "1", "--mounts", "0")
 PAGE = 200, {"ETag": '"5f3a-c"', "Last-Modified": "Fri, 01 Jan 2021 00:00:00 GMT"}, b"<html><p>Back shortly</p></html>"
 
@@ -44,7 +45,7 @@ def every_request_is_answered_with_a_page(c):
     return sync_through_an_outage(c, PAGE)
 
 
-@case(*NO_CLUSTER, bug="P306")
+@case(*NO_CLUSTER, bug="P306", promise="D6")
 def failed_order_lands_after_the_contrary_one(c):
     server = serve(c, formatted(c), "s3")
     assert said(c, "balancer", "on", "--cluster", server)[0]
@@ -56,7 +57,7 @@ def failed_order_lands_after_the_contrary_one(c):
         return "`baton balancer on` succeeded, and then the store took the write of an earlier `off`"
 
 
-@case(*NO_CLUSTER, bug="P306")
+@case(*NO_CLUSTER, bug="P306", promise="D49")
 def write_of_an_adoption_lands_after_a_revocation(c):
     url = formatted(c)
     Bucket.is_late = staticmethod(lambda key, _: key.endswith("/authority") and not Bucket.late)
@@ -67,7 +68,7 @@ def write_of_an_adoption_lands_after_a_revocation(c):
         return "a credential was revoked, and the store has forgotten that"
 
 
-@case(*NO_CLUSTER, bug="P306")
+@case(*NO_CLUSTER, bug="P306", promise="N1")
 def every_request_of_an_adoption_lands_again_under_its_servers(c):
     """The log has a record beyond its end, as when an append had overtaken another at a crash."""
     url, usual, sent = formatted(c), Bucket.apply, []
@@ -91,7 +92,7 @@ def every_request_of_an_adoption_lands_again_under_its_servers(c):
     assert get(later + "/older") == get(later + "/newer") == b"synced"
 
 
-@case(*NO_CLUSTER, bug="H312")
+@case(*NO_CLUSTER, bug="H312", promise="D17")
 def block_whose_answer_begins_and_never_ends(c):
     """So radosgw answers for an object whose second piece is lost."""
     server, usual = serve(c, formatted(c), "s3"), Bucket.do_GET

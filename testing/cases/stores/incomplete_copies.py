@@ -6,6 +6,7 @@ import glob, os, shutil, signal, subprocess
 from harness import BATON, WITHOUT_KEEPERS, case, get, put, run
 from helpers.stores import ALONE, SPLIT, adopt, copy, frame, mount, records, said, serve, settle_on_pages, stop, up, within
 
+PROMISE = "N69"
 FILES = {f"frame-{n}": frame(chr(65 + n), 100_000) for n in range(20)}
 
 

@@ -8,6 +8,8 @@ from helpers.stores import (
     SPLIT, address, copy, elsewhere, frame, mount, replace_the_machines, serve, servers, shown, start, stop, stop_all_but_the_keepers, up, within,
 )
 
+PROMISE = "N71"
+
 
 @case(*APART, small="1G", bug="L4")
 def gc_on_a_machine_that_sees_another_store(c):
@@ -36,7 +38,7 @@ def mount_on_a_machine_that_sees_another_store(c):
         return f"fsync returned 0, and on another mount the file gives {wrong}"
 
 
-@case("--servers", "1", "--mounts", "0", "--store", "{dir}-store", bug="H85")
+@case("--servers", "1", "--mounts", "0", "--store", "{dir}-store", bug="H85", promise="N58")
 def up_of_an_old_directory_whose_store_is_in_use(c):
     assert c.baton("down", c.dir) == 0
     assert run(BATON, "up", other := c.dir + "2", "--store", c.dir + "-store", "--servers", "1", "--mounts", "0", "--trust-store") == 0
@@ -90,7 +92,7 @@ def gc_of_a_bucket_of_the_same_name(c):
         return f"gc exited with {status}, and the copy has {len(blocks(Copy.objects))} of 1 blocks left"
 
 
-@case("--servers", "1", "--mounts", "0", "--store", "{dir}/trial", bug="H96")
+@case("--servers", "1", "--mounts", "0", "--store", "{dir}/trial", bug="H96", promise="N58")
 def up_of_an_old_directory_that_finds_another_file_system(c):
     """Its URL leads to production, as with another CEPH_CONF."""
     assert c.baton("down", c.dir) == 0 and run(BATON, "format", production := c.dir + "/production") == 0
@@ -422,7 +424,7 @@ def server_with_a_copy_that_starts_beside_a_frozen_one(c):
     return "a server goes on with a copy of the bucket, beside one that has the original"
 
 
-@case(*SPLIT, bug="L58")
+@case(*SPLIT, bug="L58", promise="N58")
 def copy_of_a_clusters_directory_that_names_its_store(c):
     put(c.a + "/frame", frame("p"))
     assert c.baton("down", c.dir) == 0
@@ -435,7 +437,7 @@ def copy_of_a_clusters_directory_that_names_its_store(c):
         return f"a file was removed in a copy of the cluster's directory, and in the original it gives {shown(left)}"
 
 
-@case(bug="L58")
+@case(bug="L58", promise="N58")
 def copy_of_a_clusters_directory_that_links_to_its_store(c):
     assert c.baton("down", c.dir) == 0
     os.rename(c.dir + "/store", c.dir + "-disk")

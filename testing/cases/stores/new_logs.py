@@ -4,6 +4,8 @@ from harness import case, get
 from helpers.lab import wait_for
 from helpers.stores import address, said, start, stop, up
 
+PROMISE = "B10"
+
 
 @case("--servers", "1", "--mounts", "0", "--read-lease", "1s", bug="H1403")
 def new_shard_starts_while_one_keeper_is_away(c):

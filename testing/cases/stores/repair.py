@@ -4,6 +4,7 @@ from harness import case, get, put
 from helpers.lab import wait_for
 from helpers.stores import address, copy, frame, mount, put_back, said, servers, start, stop, stop_servers, up, within
 
+PROMISE = "B16"
 ONE = ("--servers", "1", "--mounts", "1", "--read-lease", "1s")
 
 

@@ -3,6 +3,8 @@ import os, subprocess
 from harness import case, get, put
 from helpers.lab import ALONE, Lab, sh
 
+PROMISE = "D50"
+
 
 @case(*ALONE, bug="H311")
 def read_of_a_block_with_one_bad_replica(c):

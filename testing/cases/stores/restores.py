@@ -13,6 +13,8 @@ from helpers.stores import (
     servers, settle_on_pages, shown, start, stop, stop_servers, up, within,
 )
 
+PROMISE = "N70"
+
 
 def snapshot(c, folder):
     """A copy of one moment, while the only server runs."""
@@ -48,7 +50,7 @@ def mount_that_outlives_a_restore(c):
         return f"a descriptor from before the restore truncated another file, which was synced after it: {shown(left)} are left"
 
 
-@case(*SHORT_LEASE, bug="L16")
+@case(*SHORT_LEASE, bug="L16", promise="D42")
 def making_do_with_an_older_directory(c):
     """dir/i05 is /tmp."""
     os.mkdir(c.a + "/tmp")
@@ -70,7 +72,7 @@ def making_do_with_an_older_directory(c):
             return f"after a mkdir in /tmp, a synced file in /shows gives {shown(left)}, and the new directory lists {names}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L16", twin=True)
+@case(*SHORT_LEASE, *SPLIT, bug="L16", promise="D42", twin=True)
 def files_made_after_a_log_was_given_up(c):
     """The store has lost the end of a log. The servers say: "To give up all that is newer, run baton adopt"."""
     time.sleep(1)
@@ -90,7 +92,7 @@ def files_made_after_a_log_was_given_up(c):
             return f"a new file took the place of an old one, which gave {shown(old)}. Once that was rewritten, the new one gave {shown(new)}"
 
 
-@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, "--servers", "1", bug="L16")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, "--servers", "1", bug="L16", promise="N68")
 def restore_on_top_of_newer_metadata(c):
     """All of a backup is copied over the metadata, as `rados import` or `aws s3 sync` would, and adopted.
     `adopt` would refuse it with a restart after the backup, with the later checkpoint, or with the later runs of a replicated log."""
@@ -118,7 +120,7 @@ def restore_on_top_of_newer_metadata(c):
         return f"well after the restore, the shard replayed records that had been given up: a file that was synced since holds {left}"
 
 
-@case(*SHORT_LEASE, *SPLIT, bug="L17")
+@case(*SHORT_LEASE, *SPLIT, bug="L17", promise="D76")
 def adopt_while_the_metadata_is_away(c):
     """operations.md: adopt "refuses while any shard is using the data store"."""
     put(c.a + "/frame", frame("p"))
@@ -151,7 +153,7 @@ def revoked_credential_after_a_restore(c):
         return "after a restore, a credential that had been revoked can write again"
 
 
-@case("--servers", "1", "--mounts", "0", bug="L90")
+@case("--servers", "1", "--mounts", "0", bug="L90", promise="N69")
 def adopt_of_the_original_with_blocks_from_before_its_first_start(c):
     """That copy has no anchors."""
     url = lambda data: f"{c.dir}/meta,data={c.dir}/{data}"
@@ -165,7 +167,7 @@ def adopt_of_the_original_with_blocks_from_before_its_first_start(c):
     assert adopt(f"{c.dir}/meta-copy,data={c.dir}/stale"), "that is what the refusal advises"
 
 
-@case("--servers", "1", "--mounts", "0", bug="L90")
+@case("--servers", "1", "--mounts", "0", bug="L90", promise="N69")
 def adopt_of_the_original_with_an_old_bucket_of_the_same_name(c):
     """Only the blocks are in the bucket."""
     assert run(BATON, "format", url := f"{c.dir}/meta,data={bucket(c)}", "--read-lease", "500ms") == 0
@@ -183,7 +185,7 @@ def adopt_of_the_original_with_an_old_bucket_of_the_same_name(c):
     assert adopt_the_copy(), "that is how a data store is moved"
 
 
-@case(*SHORT_LEASE, "--tls", bug="S10", twin=True)
+@case(*SHORT_LEASE, "--tls", bug="S10", promise="D49", twin=True)
 def whole_store_put_back_without_adopt(c):
     """As when a snapshot of the pool is rolled back."""
     file = c.dir + "/stolen.pem"
@@ -195,7 +197,7 @@ def whole_store_put_back_without_adopt(c):
         return "a credential that had been revoked can write again"
 
 
-@case(*SHORT_LEASE, bug="L16", twin=True)
+@case(*SHORT_LEASE, bug="L16", promise="D59", twin=True)
 def mount_that_outlives_a_store_put_back_without_adopt(c):
     back_up(c, "store")
     put(c.a + "/newer", frame("o"))
@@ -210,7 +212,7 @@ def mount_that_outlives_a_store_put_back_without_adopt(c):
             return f"a descriptor from before truncated another file, which was synced since: {shown(left)} are left"
 
 
-@case(*WITHOUT_KEEPERS, *SHORT_LEASE, "--servers", "1", bug="L16")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, "--servers", "1", bug="L16", promise="D59")
 def mount_that_outlives_a_snapshot_put_back(c):
     """No server has started since the snapshot, so only the log's length tells. The other mount has seen nothing newer. Keepers would refuse the store."""
     os.mkdir(c.b + "/older")
@@ -230,7 +232,7 @@ def mount_that_outlives_a_snapshot_put_back(c):
         return f"a change in a directory of the past that was given up gives {outcome}, and another directory has {os.listdir(c.b + '/other')}"
 
 
-@case(*SHORT_LEASE, "--tls", bug="S10", twin=True)
+@case(*SHORT_LEASE, "--tls", bug="S10", promise="D49", twin=True)
 def authority_put_back_under_running_servers(c):
     file, store = c.dir + "/stolen.pem", c.dir + "/store"
     assert run(BATON, "credential", "issue", store, "stolen", "--role", "read-write", "--output", file) == 0
@@ -273,7 +275,7 @@ def two_names(c):
     assert get(c.b + "/old") == frame("o")
 
 
-@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, bug="L57")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, *SPLIT, bug="L57", promise="N68")
 def backup_on_top_of_a_directory_that_had_no_head_yet(c):
     rename_and_copy_the_backup_on_top(c, back_up, "meta")
     if not adopt(url := f"{c.dir}/meta,data={c.dir}/data"):
@@ -283,7 +285,7 @@ def backup_on_top_of_a_directory_that_had_no_head_yet(c):
     return two_names(c)
 
 
-@case(*WITHOUT_KEEPERS, *SHORT_LEASE, bug="L68")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, bug="L68", promise="N68")
 def whole_backup_on_top_that_is_started_without_adopt(c):
     rename_and_copy_the_backup_on_top(c, back_up, "store")
     replace_the_machines(c)
@@ -299,7 +301,7 @@ def whole_backup_on_top_that_is_started_without_adopt(c):
         return "once servers had tried the store and raised its claims, adopt found nothing amiss"
 
 
-@case(*WITHOUT_KEEPERS, *SHORT_LEASE, "--servers", "1", bug="L68")
+@case(*WITHOUT_KEEPERS, *SHORT_LEASE, "--servers", "1", bug="L68", promise="N68")
 def snapshot_of_a_running_server_on_top(c):
     """No record has a later term than the claim."""
     rename_and_copy_the_backup_on_top(c, snapshot, "store")
@@ -310,7 +312,7 @@ def snapshot_of_a_running_server_on_top(c):
     return two_names(c)
 
 
-@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "1", bug="L68")
+@case(*WITHOUT_KEEPERS, "--servers", "1", "--mounts", "1", bug="L68", promise="N68")
 def backup_on_top_of_a_log_that_was_just_trimmed_to_its_end(c):
     """The server is killed before its next record, which comes within a quarter of a second."""
     store = c.dir + "/store"
@@ -329,7 +331,7 @@ def backup_on_top_of_a_log_that_was_just_trimmed_to_its_end(c):
             return "after the restore a file has two names"
 
 
-@case(*ALONE, *SPLIT, bug="L95")
+@case(*ALONE, *SPLIT, bug="L95", promise="N69")
 def adopt_of_the_original_without_its_data_half(c):
     put(c.a + "/frame", frame("p"))
     assert c.baton("down", c.dir) == 0
@@ -363,14 +365,14 @@ def file_handle_from_a_past_that_was_given_up(c):
     assert ctypes.get_errno() == errno.ESTALE and os.read(libc.open_by_handle_at(root, new, os.O_RDONLY), 99) == b"tuesday"
 
 
-@case(*ALONE, bug="W106")
+@case(*ALONE, bug="W106", promise="D42")
 def backup_that_is_restored_twice_draws_the_same_inode_numbers(c):
     _, (first, second) = restore_twice(c)
     if first == second:
         return f"two files have had the inode number {first}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="W1212")
+@case("--servers", "1", "--mounts", "0", bug="W1212", promise="N69")
 def suspended_adopt_wakes_and_ends_the_file_system_that_a_second_has_made(c):
     root = os.path.dirname(c.dir)
     start_again_on(c, f"{root}/meta,data={root}/data"), must(c, "down", c.dir)

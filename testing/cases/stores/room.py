@@ -3,6 +3,8 @@ import os, time
 from harness import WITHOUT_KEEPERS, background, case, error_of, put, run
 from helpers.stores import frame, within
 
+PROMISE = "D30"
+
 
 def statfs_waits(c, away, back):
     fd, seen = os.open(c.a, os.O_RDONLY), {}
@@ -16,12 +18,12 @@ def statfs_waits(c, away, back):
         return f"statfs gave {seen.get('statfs', 'no answer')}"
 
 
-@case("--mount-options", "keyless", bug="H110")
+@case("--mount-options", "keyless", bug="H110", promise="D17")
 def df_while_the_servers_restart(c):
     return statfs_waits(c, lambda: [c.signal(f"server-{n}", 9) for n in range(3)], lambda: c.baton("up", c.dir))
 
 
-@case(bug="H110")
+@case(bug="H110", promise="D17")
 def df_while_the_store_is_away(c):
     store, away = c.dir + "/store", c.dir + "/away"
     return statfs_waits(c, lambda: os.rename(store, away), lambda: os.rename(away, store))
@@ -51,7 +53,7 @@ def files_use_up_the_inodes(c):
     return fill_the_inodes(c, lambda path: put(path, frame("x", 20_000)), os.unlink)
 
 
-@case("--servers", "1", "--store", "{small}/store", small="64M", bug="W60")
+@case("--servers", "1", "--store", "{small}/store", small="64M", bug="W60", promise="N30")
 def create_is_refused_after_room_has_been_made(c):
     """A server that cannot measure the room for half a read lease goes by its old figure, so one refusal proves nothing."""
     refused = 0

@@ -8,8 +8,10 @@ from helpers.lab import ALONE, Lab, append_and_sync, create, outcome, preloading
 from helpers.shards import BOUND, directory, mount
 from helpers.stores import address, frame, refuse_log, start, within
 
+PROMISE = "D17"
 
-@case(*SHORT_LEASE, bug="L6")
+
+@case(*SHORT_LEASE, bug="L6", promise="D28")
 def writes_kept_for_damage_are_lost_after_one_stat(c):
     c.baton("balancer", "off")
     os.mkdir(c.a + "/shot")
@@ -64,7 +66,7 @@ def watch_a_bystander(path, is_over, seconds=140):
         time.sleep(0.2)
 
 
-@case("--store", "{small}/store", small="1G", bug="H3")
+@case("--store", "{small}/store", small="1G", bug="H3", promise="B10")
 def many_files_open_for_writing(c):
     processes, each, opened = 60, 1000, multiprocessing.Value("i")
 
@@ -82,7 +84,7 @@ def many_files_open_for_writing(c):
         return f"with no fault and {opened.value} files open for writing, a write and fsync of one byte {failure}"
 
 
-@case(*APART, small="1G", bug="L6")
+@case(*APART, small="1G", bug="L6", promise="D74")
 def slow_directory_evicts_a_writer(c):
     c.baton("balancer", "off")
     os.mkdir(c.a + "/shot")
@@ -103,7 +105,7 @@ def slow_directory_evicts_a_writer(c):
         return f"one object of the store was slow for 35 s, and a write that had returned was lost: fsync gives {failure}"
 
 
-@case(*APART, small="2G", bug="H22")
+@case(*APART, small="2G", bug="H22", promise="D52")
 def compaction_of_slivers(c):
     assert c.baton("down", c.dir) == 0
     os.environ["BATON_MEMORY"] = "512MiB"
@@ -134,7 +136,7 @@ int fsync(int fd) {
 """
 
 
-@case(*ALONE, bug="H53")
+@case(*ALONE, bug="H53", promise="D75")
 def large_writes_of_one_server_never_reach_the_store(c):
     lab, faulty = Lab(c), preloading(c, LARGE_WRITES_HANG) | {"ONCE_THERE_IS": c.dir + "/fault"}
     lab.up(server=lambda name: lab.server(name, environment=faulty if name == "server-1" else {}))
@@ -212,7 +214,7 @@ class Writer:
             return f"a healthy mount has {left} of its {self.written} written bytes left, its fsync gave {error}, and its lock is {'free' if is_free else 'held'}"
 
 
-@case(*IN_MEMORY, "--mounts", "3", small="256M", bug="L6", twin=True)
+@case(*IN_MEMORY, "--mounts", "3", small="256M", bug="L6", promise="D74", twin=True)
 def writer_beside_another_shards_refused_log(c):
     c.baton("balancer", "off")
     directory(c, "work", 0), directory(c, "shot", 1)
@@ -254,7 +256,7 @@ def block_on_a_very_thin_link(c):
     return write_over_a_thin_link(c, "48kbit", 100_000, 35)
 
 
-@case("--servers", "1", "--mounts", "0", bug="H115")
+@case("--servers", "1", "--mounts", "0", bug="H115", promise="D75")
 def server_and_mount_start_before_the_store(c):
     url, apply, at = bucket(c), Bucket.apply, address()
     assert run(BATON, "format", url) == 0
@@ -276,7 +278,7 @@ def server_and_mount_start_before_the_store(c):
     put(node + "/frame", frame("f"))
 
 
-@case("--servers", "1", "--mounts", "0", bug="K61")
+@case("--servers", "1", "--mounts", "0", bug="K61", promise="D75")
 def server_that_is_starting_keeps_no_caller_waiting(c):
     """After a power cut each server calls the others. This one is held while it puts the probe that they are to look for."""
     url, at, answer, is_asking = bucket(c), address(), Bucket.do_PUT, threading.Event()
@@ -300,7 +302,7 @@ def server_that_is_starting_keeps_no_caller_waiting(c):
             return "a server that is starting has neither answered its caller nor hung up"
 
 
-@case("--servers", "1", "--mounts", "0", bug="H115")
+@case("--servers", "1", "--mounts", "0", bug="H115", promise="D75")
 def mount_that_starts_while_its_server_tries_the_conditions(c):
     url, at, answer, is_trying, may_go_on = bucket(c), address(), Bucket.do_GET, threading.Event(), threading.Event()
     assert run(BATON, "format", url) == 0
@@ -320,7 +322,7 @@ def mount_that_starts_while_its_server_tries_the_conditions(c):
         may_go_on.set()
 
 
-@case("--servers", "1", "--mounts", "0", bug="H115")
+@case("--servers", "1", "--mounts", "0", bug="H115", promise="D75")
 def mount_from_fstab_starts_before_its_server(c):
     url, at, node = c.dir + "/other", address(), c.dir + "/mnt/node"
     assert run(BATON, "format", url) == 0

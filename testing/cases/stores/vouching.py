@@ -3,6 +3,7 @@ import glob, os, shutil, signal, time
 from harness import BATON, WITHOUT_KEEPERS, background, case, get, put, run
 from helpers.stores import back_up, copy, frame, mount, put_back, replace_the_machines, said, serve, servers, stop, stop_servers, up, within
 
+PROMISE = "D59"
 ONE = ("--servers", "1", "--mounts", "1", "--read-lease", "1s")
 SERVES, WENT_BACK, FOREIGN = " serving shard=0", "the store has gone back", "belong to another file system"
 
@@ -79,7 +80,7 @@ def store_from_before_an_adoption(c):
         return "a store from before an adoption is served"
 
 
-@case(*ONE, "--tls", bug="S10")
+@case(*ONE, "--tls", bug="S10", promise="D49")
 def revocation_that_no_server_has_seen(c):
     """No log has moved since the copy, so only the count of revocations tells."""
     store, file = c.dir + "/store", c.dir + "/stolen.pem"
@@ -96,7 +97,7 @@ def revocation_that_no_server_has_seen(c):
     assert up(c) and within(30, put, c.a + "/frame", b"synced") is None
 
 
-@case(*ONE, bug="L5")
+@case(*ONE, bug="L5", promise="D58")
 def store_that_lacks_a_run(c):
     for number in range(3):
         put(f"{c.a}/frame-{number}", frame("f", 15_000)), time.sleep(0.2)
@@ -117,7 +118,7 @@ def store_that_lacks_a_run(c):
     assert up(c) and get(c.a + "/frame-2") == frame("f", 15_000)
 
 
-@case(*ONE, bug="L57")
+@case(*ONE, bug="L57", promise="N68")
 def backup_on_top_of_a_quiet_log(c):
     """The backup has no object that would replace the later head of the file's new directory."""
     store = c.dir + "/store"
