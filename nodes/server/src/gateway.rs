@@ -14,11 +14,12 @@ use baton_protocol::Tick;
 use baton_store::{Counted, Store, StoreError, Vouched};
 use tokio::time::{sleep, timeout};
 
-use crate::acceptor::{self, GREETING};
-use crate::credentials::Security;
-use crate::memory::{Memory, Seats};
+use crate::connections::greeter::{self, GREETING};
+use crate::identity::{FileSystem, Guarded, Reporting};
+use crate::process::memory::{Memory, Seats};
 use crate::process::{reachable, resident_bytes};
-use crate::{FileSystem, Guarded, Roster, store, wait_for_store};
+use crate::stored::credentials::Security;
+use crate::stored::{Roster, wait_for_store};
 
 const ENROL_AGAIN: Duration = Duration::from_millis(200);
 const ROSTER_CHECK: Duration = Duration::from_secs(5);
@@ -55,9 +56,8 @@ impl GatewayProcess {
         wait_for_store(|| file_system.check_conditions(), say).await?;
         let FileSystem { store, superblock, identity } = file_system;
         let (guarded, problems) = (Guarded::new(store, identity.id), Arc::<Problems>::default());
-        let reporting = |store| -> Arc<dyn Store> {
-            Arc::new(store::Reporting { store, problems: problems.clone() })
-        };
+        let reporting =
+            |store| -> Arc<dyn Store> { Arc::new(Reporting { store, problems: problems.clone() }) };
         let store = reporting(guarded.clone());
         let listener = baton_net::listen(&listen).await.map_err(|error| {
             anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
@@ -70,7 +70,7 @@ impl GatewayProcess {
         let establish = || security.clone().establish((&store, &problems), &me.name, bound);
         let (admission, credential) = wait_for_store(establish, say).await?;
         let has_keepers = superblock.level.has_keepers();
-        crate::revocations::watch(
+        crate::identity::revocations::watch(
             guarded.clone(),
             &identity,
             has_keepers,
@@ -99,13 +99,13 @@ impl GatewayProcess {
             problems,
         });
         tokio::spawn(process.clone().follow_roster());
-        tokio::spawn(crate::credentials::ask_for_revocations(
+        tokio::spawn(crate::stored::credentials::ask_for_revocations(
             admission.clone(),
             process.dialer.clone(),
         ));
         let admitting = process.clone();
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        acceptor::greet_callers(admission, listener, (memory.greetings(), Arc::default()), admit)?;
+        greeter::greet_callers(admission, listener, memory.greetings(), Arc::default(), admit)?;
         Ok(process)
     }
 
@@ -138,7 +138,7 @@ impl GatewayProcess {
         self.gateway.reaches_the_store().await
     }
 
-    async fn admit(self: Arc<Self>, arrival: Arrival, place: acceptor::Place) -> Result<(), Error> {
+    async fn admit(self: Arc<Self>, arrival: Arrival, place: greeter::Place) -> Result<(), Error> {
         let Arrival::Caller { mut connection, hello, rights } = arrival else {
             return Err(Error::Refused("a gateway relays nothing".into()));
         };
@@ -161,13 +161,12 @@ impl GatewayProcess {
                 };
                 timeout(GREETING, exchange).await?
             }
-            Purpose::Watch(_) if is_ours => acceptor::tell_of(&self.dialer, connection).await,
+            Purpose::Watch(_) if is_ours => greeter::tell_of(&self.dialer, connection).await,
             _ if !is_ours && hello.cluster.is_some() => {
-                acceptor::tell_of(&self.dialer, connection).await
+                greeter::tell_of(&self.dialer, connection).await
             }
             _ => {
-                acceptor::refuse(connection, "this is a gateway; give the address of a server")
-                    .await
+                greeter::refuse(connection, "this is a gateway; give the address of a server").await
             }
         }
     }

@@ -6,7 +6,9 @@ use baton_net::security::Authority;
 use baton_protocol::ShardId;
 use baton_store::Owner;
 
-use crate::{Roster, Strikes, Superblock, credentials, namesakes, quarantine, roster, superblock};
+use crate::identity::namesakes;
+use crate::stored::quarantine::Strikes;
+use crate::stored::{Roster, Superblock, credentials, quarantine, roster, superblock};
 
 #[test]
 fn what_a_server_stores_is_frozen() {
@@ -38,7 +40,7 @@ fn a_released_wire_is_frozen() {
         .root::<message::ToClient>("to a client")
         .root::<message::Listing>("listing")
         .root::<baton_shard::PeerMessage>("between shards")
-        .root::<crate::gossip::Gossip>("between servers")
+        .root::<crate::node::messages::Gossip>("between servers")
         .root::<witness::ToWitness>("to a witness")
         .root::<witness::FromWitness>("from a witness")
         .root::<blocks::Call>("to a gateway")

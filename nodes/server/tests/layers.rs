@@ -6,16 +6,10 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "process", "memory", "greetings", "overload", "speed", "clocks", "store", "objects",
-        // The file system's own objects, and whether this store is the right one.
-        "roster", "quarantine", "credentials", "superblock", "ownership", "formatting",
-        "guard", "keeper_links", "revocations", "high_water", "namesakes", "adoption", "upgrade",
-        "keeper_orders", "keeper_repair",
-        // What shards need.
-        "node", "news", "peers", "reach", "history", "room", "host",
-        // Upkeep and membership.
-        "patrol", "keeper_watch", "speed_watch", "sweep", "settlement", "balance", "gossip", "failover",
-        "parts", "acceptor", "gateway", "keeper", "pinned",
+        // What needs no running server, and so serves the commands and the other two processes as well.
+        "process", "connections", "stored", "identity", "commands", "gateway", "keeper",
+        // A server's components.
+        "node", "host", "health", "sweep", "membership", "server", "pinned",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }
@@ -23,4 +17,15 @@ fn imports_run_one_way() {
 #[test]
 fn so_do_those_inside_each_folder() {
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_no_circles();
+}
+
+/// A check of the store that a server's start makes by itself could come in the wrong order.
+#[test]
+fn a_server_leaves_the_checks_of_its_store_to_identity() {
+    let sources = Sources::read(env!("CARGO_MANIFEST_DIR"));
+    for check in ["Evidence::read", "Compared::admitted", "refuse_stranded_records("] {
+        let callers = sources.containing(check);
+        assert!(callers.contains(&"identity/establish.rs"), "{check}");
+        assert!(callers.iter().all(|it| it.starts_with("identity/")), "{check}: {callers:?}");
+    }
 }

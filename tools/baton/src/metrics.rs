@@ -234,7 +234,7 @@ impl Collector for Metrics {
     }
 }
 
-impl Watched for baton_server::Server {
+impl Watched for Arc<baton_server::Server> {
     fn measure(&self, metrics: &mut Metrics) {
         let status = self.status();
         metrics.gauge("server_uptime_seconds", "Since the process started", status.uptime_s);

@@ -13,8 +13,8 @@ use baton_shard::Canary;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::room::Gauge;
 use crate::node::Node;
-use crate::room::Gauge;
 
 /// Canaries take a few seconds to be deleted, and must not take the room that a writer waits for.
 const ROOM_MIN: u64 = 16 * WINDOW;

@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use super::history::History;
+use super::room::Gauge;
 use super::socket_threads::SocketThreads;
 use super::stand_ins::StandIns;
 use super::{Hosted, Reading};
-use crate::history::History;
-use crate::news::News;
 use crate::node::Node;
-use crate::reach::Reach;
-use crate::room::Gauge;
+use crate::node::messages::ToMonitor;
+use crate::node::reach::Reach;
 
 /// A shard that has waited this long for the store is reported.
 const STALL: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ const CONTACT_LASTS: Duration = Duration::from_millis(800);
 pub struct Hosting {
     pub node: Arc<Node>,
     pub reach: Arc<Reach>,
-    pub monitor: mpsc::Sender<News>,
+    pub monitor: mpsc::Sender<ToMonitor>,
     pub gauge: Arc<Gauge>,
     pub history: History,
     /// Only the failover monitor's thread changes these.
@@ -44,7 +44,7 @@ impl Hosting {
     pub fn start(
         node: Arc<Node>,
         reach: Arc<Reach>,
-        monitor: mpsc::Sender<News>,
+        monitor: mpsc::Sender<ToMonitor>,
     ) -> std::io::Result<Arc<Hosting>> {
         let (gauge, (history, shards, stand_ins)) = (Gauge::start(&node), Default::default());
         let hosting = Arc::new(Hosting {

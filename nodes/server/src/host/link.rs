@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use super::shares::{Shares, Step};
 use super::socket::{Room, Socket, Weight};
 use super::socket_threads::SocketJob;
-use crate::memory::Seat;
+use crate::process::memory::Seat;
 
 pub struct Link {
     id: LinkId,

@@ -19,7 +19,7 @@ use super::link::Link;
 use super::shares::{Shares, Step};
 use super::socket::{Intake, Pause, Room, Weight};
 use super::socket_threads::{Report, SocketJobs};
-use crate::memory::Seat;
+use crate::process::memory::Seat;
 
 /// The messages that a link may hand over in one visit. An honest client that has had to wait has sent
 /// renewals and copies meanwhile, and those must not keep its requests waiting for further rounds.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use crate::objects::{self, PATIENCE};
+use crate::stored::{self, PATIENCE};
 
 const DOUBLINGS_MAX: u32 = 4;
 /// Those that have been late twice may have been sharing one thin link, and take turns.
@@ -41,11 +41,11 @@ impl Patience {
             op => matches!(op, StoreOp::Get { .. }),
         };
         if !may_be_large {
-            return objects::execute(store, op).await;
+            return stored::execute(store, op).await;
         }
         let key = op.key().to_owned();
         let times = self.late.lock().remove(&key).map_or(0, |(times, _)| times);
-        if times > 0 && !objects::is_within_reach(store, &key).await {
+        if times > 0 && !stored::is_within_reach(store, &key).await {
             self.note_late(key, 1);
             return Err(StoreError::Unavailable("it cannot be reached".into()));
         }

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::process::resident_bytes;
-use crate::quarantine::{Strike, Strikes};
+use crate::stored::quarantine::{Strike, Strikes};
 
 /// Time is counted in glances, which stand still while the whole process is paused.
 const GLANCE: Duration = Duration::from_millis(50);

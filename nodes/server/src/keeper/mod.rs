@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use self::disk::Disk;
 use self::driver::{Meter, Reading};
-use crate::acceptor::{self, GREETING};
+use crate::connections::greeter::{self, GREETING};
 use crate::process::{on_own_thread, resident_bytes};
 
 const GREETINGS_MAX: usize = 256;
@@ -86,7 +86,7 @@ impl KeeperProcess {
         })?;
         let (admission, admitting) = (Arc::new(Admission::new(&credential, true)), process.clone());
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        acceptor::greet_callers(admission, listener, (GREETINGS_MAX, Arc::default()), admit)?;
+        greeter::greet_callers(admission, listener, GREETINGS_MAX, Arc::default(), admit)?;
         Ok(process)
     }
 
@@ -113,14 +113,14 @@ impl KeeperProcess {
         anyhow!("{:#}", self.failure.wait().await)
     }
 
-    async fn admit(self: Arc<Self>, arrival: Arrival, _: acceptor::Place) -> Result<(), Error> {
+    async fn admit(self: Arc<Self>, arrival: Arrival, _: greeter::Place) -> Result<(), Error> {
         let Arrival::Caller { mut connection, hello, .. } = arrival else {
             return Err(Error::Refused("a keeper relays nothing".into()));
         };
         let exchange = async {
             if !matches!(hello.purpose, Purpose::Keeper | Purpose::Admin) {
                 let why = "this is a keeper; give the address of a server";
-                return acceptor::refuse(connection, why).await;
+                return greeter::refuse(connection, why).await;
             }
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             if hello.purpose == Purpose::Keeper {

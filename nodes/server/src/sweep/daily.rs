@@ -10,7 +10,7 @@ use super::tour::Sweep;
 use super::{KEY, Swept};
 use crate::host::Hosting;
 use crate::node::FIRST_SHARD;
-use crate::objects::{self, Object};
+use crate::stored::{self, Object};
 
 const FIRST_SWEEP: Duration = Duration::from_secs(3600);
 const SWEEP_GAP: Duration = Duration::from_secs(24 * 3600);
@@ -45,7 +45,7 @@ pub async fn sweep_a_part(
     mark: &mut String,
     keys: u64,
 ) -> anyhow::Result<Swept> {
-    if let Ok(Some((stored, _))) = objects::get(store, KEY).await {
+    if let Ok(Some((stored, _))) = stored::get(store, KEY).await {
         *mark = stored;
     }
     let mut sweep = Sweep::new(dialer, store, mark.clone()).await?;
@@ -53,7 +53,7 @@ pub async fn sweep_a_part(
         let goes_on = sweep.next_leg(&mut drop).await?;
         mark.clone_from(&sweep.mark);
         if level >= Level::L15 {
-            drop(objects::put(store, KEY, mark, Condition::Always).await);
+            drop(stored::put(store, KEY, mark, Condition::Always).await);
         }
         if !goes_on || sweep.keys_listed >= keys {
             return Ok(sweep.total);

@@ -18,7 +18,7 @@ use baton_store::{Store, StoreOp, StoreReply};
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 
-use crate::objects;
+use crate::stored;
 
 const BLOCKS_PER_QUESTION: usize = 1024;
 const DELETIONS_AT_ONCE: usize = 4;
@@ -50,7 +50,7 @@ pub async fn sweep_leftovers(
     suspects: Suspects,
 ) -> anyhow::Result<u64> {
     let judged_by = suspects.judge();
-    let judge = match objects::execute(store, StoreOp::Get { key: judged_by.clone() }).await? {
+    let judge = match stored::execute(store, StoreOp::Get { key: judged_by.clone() }).await? {
         StoreReply::Found { body, .. } => Some(body),
         _ => None,
     };
@@ -69,11 +69,11 @@ pub async fn sweep_leftovers(
                 }
             }
         }
-        Err(Damaged::Newer(why)) => return Err(objects::newer(&judged_by, why).into()),
+        Err(Damaged::Newer(why)) => return Err(stored::newer(&judged_by, why).into()),
         Err(_) => Vec::new(),
     };
     for key in &leftovers {
-        objects::execute(store, StoreOp::Delete { key: key.clone() }).await?;
+        stored::execute(store, StoreOp::Delete { key: key.clone() }).await?;
     }
     Ok(leftovers.len() as u64)
 }
@@ -89,7 +89,7 @@ pub async fn sweep_events(
     let summary = summary.with_context(|| format!("cannot ask shard {shard} about its events"))?;
     let mut deleted = 0;
     for segment in segments.iter().filter(|it| it.is_spent(&summary)) {
-        objects::execute(store, StoreOp::Delete { key: segment.key() }).await?;
+        stored::execute(store, StoreOp::Delete { key: segment.key() }).await?;
         deleted += 1;
     }
     Ok(deleted)
@@ -121,11 +121,11 @@ pub async fn sweep_file(
 
 /// Returns its size. Garbage is rare, so reading it costs far less than listing every object's size.
 async fn delete(store: &dyn Store, key: String) -> anyhow::Result<u64> {
-    let size = match objects::execute(store, StoreOp::Get { key: key.clone() }).await {
+    let size = match stored::execute(store, StoreOp::Get { key: key.clone() }).await {
         Ok(StoreReply::Found { body, .. }) => body.len() as u64,
         _ => 0,
     };
-    objects::execute(store, StoreOp::Delete { key }).await?;
+    stored::execute(store, StoreOp::Delete { key }).await?;
     Ok(size)
 }
 

@@ -8,6 +8,7 @@
 mod aftermath;
 mod daily;
 mod judge;
+pub(crate) mod settlement;
 mod strays;
 mod tour;
 
@@ -16,7 +17,6 @@ use std::sync::Arc;
 pub use self::aftermath::Aftermath;
 pub use self::daily::sweep_a_part;
 pub use self::judge::Swept;
-pub(crate) use self::judge::{Holds, find_garbage};
 pub use self::tour::sweep;
 use crate::host::Hosting;
 

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 
 use super::judge::{Swept, sweep_file};
 use crate::host::Hosting;
-use crate::objects;
+use crate::stored;
 
 /// A client uploads a file's blocks in order, and several at once. None follows so many that are missing.
 const GAP_MAX: u64 = 32;
@@ -54,7 +54,7 @@ async fn sweep_after(
         let look = |number| async move {
             let block = BlockId { number, ..next };
             let read = StoreOp::GetRange { key: block.key(file), offset: 0, len: 1 };
-            objects::execute(store, read)
+            stored::execute(store, read)
                 .await
                 .map(|it| (it != StoreReply::Missing).then_some(block))
         };

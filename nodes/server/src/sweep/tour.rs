@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 
 use super::judge::{Swept, sweep_events, sweep_file, sweep_leftovers};
-use crate::Superblock;
+use crate::stored::Superblock;
 
 /// Sorted together, so that the files of one directory are asked about while its page is loaded.
 const BATCH: usize = 100_000;

@@ -1,0 +1,75 @@
+//! What every component of a server knows: who it is, its store, and its view of the cluster.
+
+pub mod clocks;
+pub mod messages;
+pub mod reach;
+pub mod speed;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use baton_net::problems::Problems;
+use baton_net::security::Admission;
+use baton_net::{Cluster, Dialer};
+use baton_protocol::permission::PermitKey;
+use baton_protocol::{Level, ShardId};
+use baton_store::Store;
+
+use crate::identity::Guarded;
+use crate::stored::Roster;
+
+/// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
+pub const FIRST_SHARD: ShardId = ShardId(0);
+
+pub struct Node {
+    pub me: baton_net::Server,
+    /// Tells this process from others that have had its name.
+    pub incarnation: u64,
+    pub memory: crate::process::memory::Memory,
+    pub permit_key: PermitKey,
+    pub generation: u64,
+    /// The cluster's, when this server started.
+    pub first_level: Level,
+    pub is_copy: bool,
+    pub is_on_rados: bool,
+    pub guarded: Arc<Guarded>,
+    pub store: Arc<dyn Store>,
+    /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
+    pub spare_store: Arc<dyn Store>,
+    pub high_water: crate::identity::high_water::HighWater,
+    /// Too few keepers have answered it lately for a shard to start here.
+    pub lacks_keepers: Arc<AtomicBool>,
+    pub overload: Arc<crate::connections::overload::Overload>,
+    pub speeds: crate::node::speed::Speeds,
+    pub main: tokio::runtime::Handle,
+    pub admission: Arc<Admission>,
+    /// Also holds this server's view of the cluster.
+    pub dialer: Dialer,
+    pub roster: tokio::sync::watch::Sender<Roster>,
+    pub problems: Arc<Problems>,
+}
+
+impl Node {
+    pub fn adopt_roster(&self, roster: Roster) {
+        let Roster { revision, servers, gateways, .. } = roster.clone();
+        let vacant = roster.vacant();
+        self.dialer.learn(Cluster { revision, servers, vacant, gateways, ..Cluster::default() });
+        self.roster.send_if_modified(|known| {
+            let newer = revision > known.revision;
+            if newer {
+                *known = roster;
+            }
+            newer
+        });
+    }
+
+    pub fn level(&self) -> Level {
+        self.first_level.max(self.guarded.level())
+    }
+
+    /// The name of the server that runs `shard`.
+    pub fn host_name(&self, shard: ShardId) -> String {
+        let cluster = self.dialer.cluster();
+        cluster.host_of(shard).map_or_else(|| format!("shard {shard}"), |host| host.name.clone())
+    }
+}
