@@ -125,7 +125,7 @@ class Inheritance:
         syncs = r["op"] == "sync" or r["op"] == "put" and how == "sync" or r["op"] == "section" and "written" in r and "done" not in r
         reads |= r["op"] == "draft" and how == "read"
         # A link and a syncfs vouch too.
-        syncs |= how == "syncfs" or r["op"] == "story" and how == "link"
+        syncs |= how == "syncfs" or r["op"] in ("story", "draft") and how == "link" and "linked" not in r
         # A store faults its page in, which is a read.
         return r.get("err") == "EIO" and (reads or syncs) or r.get("err") == "EFAULT" and is_by_a_mapping(r)
 
@@ -139,7 +139,7 @@ class Inheritance:
                         yield r, min(death.incomplete)
                     elif r["op"] == "get" and file_of(r) in death.incomplete and r["how"] not in SIZES and r.get("val") != r.get("offset"):
                         yield r, file_of(r)
-                    elif r["op"] == "sync" and r.get("key") in death.incomplete:
+                    elif (r["op"] == "sync" or r["op"] == "draft" and r.get("how") == "link") and r.get("key") in death.incomplete:
                         yield r, file_of(r)
 
 
@@ -159,6 +159,7 @@ def planted(r: Callable[..., dict], kill: Callable[..., dict]) -> list[tuple[str
 
     lost, refused = [put(990), put(999), kill(1000)], r("sync", 1010, how="syncfs", err="EIO")
     read = r("get", 1010, key="grow.9", how="read", own=True)
+    link = r("draft", 1010, key="grow.9", how="link")
     stored = [put(990, "store"), r("sync", 991, key="grow.9", val=990, how="msync")]
     locked = [section(999, val=1, written=999), kill(1000)]
     histories: list[tuple[str | None, list[dict]]] = [
@@ -173,6 +174,10 @@ def planted(r: Callable[..., dict], kill: Callable[..., dict]) -> list[tuple[str
         ("failure", [*lost, dict(read, how="stat", err="EIO")]), ("failure", [*lost, dict(put(1010), err="EIO")]), ("failure", [*lost, dict(r("visit", 1005), ok=True), refused]),
         (None, [*lost, r("story", 1010, key="grow.9", how="link", rule="D4 names", err="EIO")]), (None, [*lost, r("draft", 1010, key="grow.9", how="read", err="EIO")]),
         ("failure", [*lost, r("story", 1010, key="other", how="link", rule="D4 names", err="EIO")]), ("failure", [*lost, r("draft", 1010, key="grow.9", how="write", err="EIO")]),
+        (None, [*lost, dict(link, err="EIO")]), ("failure", [*lost, dict(link, err="EIO", linked=True)]), ("failure", [*lost, dict(link, err="EIO", key="other")]),
+        ("success", [*lost, dict(link, linked=True), audit(990)]),
+        # A name can be made beside it, and its directory can be synced.
+        ("failure", [*lost, r("draft", 1010, key="stamped", how="mkdir", err="EIO")]), ("failure", [*lost, dict(refused, how="fsync", of="stamped")]),
         # The audit finds the file whole.
         ("failure", [*lost, refused, audit(999)]),
         ("failure", [r("append", 999, key="log.9", id="z"), kill(1000), refused, r("log", 2000, who="audit", key="log.9", ids=["z"], junk=0)]),
