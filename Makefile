@@ -37,6 +37,7 @@ deb: build ## Build a Debian package under target/debian
 lint:
 	cargo fmt --all --check
 	scripts/lint
+	scripts/check-links
 	cargo clippy --locked --workspace --all-targets --target-dir target/lint -- -D warnings
 
 # Some tests need the switches of a debug build. nextest cannot run the examples in comments.

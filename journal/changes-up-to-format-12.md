@@ -7,7 +7,7 @@ This was the changelog from `cb817b4` to `e4e4725c`.
 - **Old stores must be reformatted.** The store's format is now 12, and was 6. No tool converts it. Format a new store, and copy the files from a mount of the old release to a mount of the new one.
 - **Old and new programs cannot talk to each other.** The wire's version is now 14, and was 5.
 - The package's servers now run with `--keyless`, so file data passes through them unless you start [gateways](../docs/operations.md#3-the-gateways) or mount with `-o direct`.
-- Servers refuse metadata that has been copied to another place or rolled back. [`baton adopt`](../docs/operations.md#restoring-a-copy-of-the-metadata) accepts it on purpose.
+- Servers refuse metadata that has been copied to another place or rolled back. [`baton adopt`](../docs/recovery.md#restoring-a-copy-of-the-metadata) accepts it on purpose.
 - `baton adopt` makes a copy a file system of its own: its credentials must be issued again, and its mounts made again.
 - `baton adopt` refuses a sound store that is still where its servers have used it, unless it is given `--in-place`. It also refuses a backup that was copied over later metadata: put it into an empty store.
 - `baton up` refuses a copy of a cluster's directory that names the original's store, or links to it.
@@ -15,7 +15,7 @@ This was the changelog from `cb817b4` to `e4e4725c`.
 - Servers, gateways and mounts ignore `SIGHUP`, so one in the foreground outlives its terminal. Stop them with `SIGTERM`.
 - Mounts note who has locks in `/run/baton`, or for an ordinary user under `/run/user`. A process that had a lock on a mount that has died can change nothing through the next one, until it closes that file or locks it anew.
 - No `baton` process has huge pages. That costs a saturated server about a fifth of its lookups.
-- On S3, a server refuses a copy of the bucket at another endpoint. With an endpoint that no server has used, it [waits until somebody vouches for it](../docs/operations.md#when-a-url-leads-to-the-wrong-store).
+- On S3, a server refuses a copy of the bucket at another endpoint. With an endpoint that no server has used, it [waits until somebody vouches for it](../docs/recovery.md#when-a-url-leads-to-the-wrong-store).
 - With a root-squashed credential, a hard link to another user's file takes the rights to read and write it, whatever `fs.protected_hardlinks` says on the client.
 - **A mount without a loop device refuses shared mappings of files that are open for writing,** since `syncfs` could not save their stores. `-o loose_mappings` allows them as before, as SQLite's WAL mode needs.
 - **File handles go stale** once at this upgrade, and at every `baton adopt`.
@@ -235,7 +235,7 @@ This was the changelog from `cb817b4` to `e4e4725c`.
 - An older version of a directory's object was believed, so newer names vanished and their blocks could be collected. It is now reported as damage.
 - With witnesses, a successor that was cut off from both of them lost early answers, and the first two servers to start became the witnesses of all the others.
 - A caller that got no processor just after creating a file could make its mount cut off what was stored into that file under another name.
-- On Linux 6.1 and 6.12, `sync` and `syncfs` succeeded and did nothing. A mount now tries what its kernel can do, and [says what it lacks](../docs/operations.md#what-a-mount-needs).
+- On Linux 6.1 and 6.12, `sync` and `syncfs` succeeded and did nothing. A mount now tries what its kernel can do, and [says what it lacks](../docs/deploying.md#what-a-mount-needs).
 - A lost directory object was taken for an empty directory, and a log that had lost its end for a whole one. Both are now reported, and their blocks are kept.
 - `splice`, `sendfile`, `copy_file_range`, io_uring and libaio could stop at an old end of file after another mount had synced, or give zeros beyond the end after it had truncated.
 - The write-back of a mapped page could undo other writes to that page. It now writes exactly the bytes that were stored, on every kernel. The copies of pages that this takes can grow to an eighth of the machine's memory.

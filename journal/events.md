@@ -3,7 +3,7 @@
 ## The problem
 
 In a studio's trial, no log had a trace of an `rm -rf`, `inotifywait` missed the frames of other nodes, and a client that flooded the servers could be found but not slowed. No request carried a user.
-[The manual](../docs/operations.md#events) says what was built. Only the chosen design of each part was built, so the others have reasons and no figures.
+[The manual](../docs/volumes.md#events) says what was built. Only the chosen design of each part was built, so the others have reasons and no figures.
 
 ## Where an event is kept
 

@@ -19,7 +19,7 @@ times against a loop of directory renames, links and moves, and allows no findin
 forging records under a good seal, and demand exactly those.
 
 It checked 321,752 files in 10.2 s with 34 MB, on a machine at a load of 90. It keeps a record for every file, which is its limit:
-see [operations.md](../docs/operations.md#fsck).
+see [operations.md](../docs/recovery.md#fsck).
 
 ## The fuzzers go through the shard, not just the decoders
 

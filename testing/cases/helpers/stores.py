@@ -97,7 +97,7 @@ def copy(source, target):
 
 
 def back_up(c, *folders):
-    """As operations.md asks: every server is stopped for the copy, and then started again."""
+    """As recovery.md asks: every server is stopped for the copy, and then started again."""
     assert c.baton("down", c.dir) == 0
     for folder in folders:
         copy(f"{c.dir}/{folder}", f"{c.dir}/{folder}-copy")

@@ -10,7 +10,7 @@ PROMISE = "N71"
 
 
 def copy_for_a_drill(c):
-    """As docs/operations.md says: both stores are copied while no server runs, and the copies are adopted."""
+    """As docs/recovery.md says: both stores are copied while no server runs, and the copies are adopted."""
     assert c.baton("down", c.dir) == 0
     for half in ("metadata", "data"):
         assert run("cp", "-a", f"{c.small}/{half}", f"{c.small}/drill-{half}") == 0
@@ -39,7 +39,7 @@ def gateway_of_a_restore_drill(c):
 
 
 def drill_url(c):
-    """operations.md: "For a drill, copy the data store too, and give both copies to baton adopt"."""
+    """recovery.md: "For a drill, copy the data store too, and give both copies to baton adopt"."""
     back_up(c, "meta", "data")
     adopt(url := f"{c.dir}/meta-copy,data={c.dir}/data-copy")
     return url

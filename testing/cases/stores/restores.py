@@ -26,7 +26,7 @@ def snapshot(c, folder):
 
 
 def restore(c):
-    """operations.md: "To restore for good, stop all servers and run" adopt."""
+    """recovery.md: "To restore for good, stop all servers and run" adopt."""
     stop_servers(c)
     shutil.rmtree(c.dir + "/meta")
     copy(c.dir + "/meta-copy", c.dir + "/meta")
@@ -122,7 +122,7 @@ def restore_on_top_of_newer_metadata(c):
 
 @case(*SHORT_LEASE, *SPLIT, bug="L17", promise="D76")
 def adopt_while_the_metadata_is_away(c):
-    """operations.md: adopt "refuses while any shard is using the data store"."""
+    """recovery.md: adopt "refuses while any shard is using the data store"."""
     put(c.a + "/frame", frame("p"))
     back_up(c, "meta")
     os.rename(c.dir + "/meta", c.dir + "/away")

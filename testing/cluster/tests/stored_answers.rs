@@ -76,10 +76,3 @@ fn no_change_is_answered_unless_it_is_stored(keepers: usize) {
         });
     }
 }
-
-#[test]
-fn witnesses_can_be_switched_off_and_not_on() {
-    let cluster = Cluster::builder().mounts(0).start();
-    assert!(cluster.baton(&["witnesses", "off"]).contains("Witnesses are off"));
-    assert!(!cluster.command(&["witnesses", "on"]).status().unwrap().success());
-}

@@ -21,6 +21,7 @@ const FILES_NAMED: usize = 10;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton down /tmp/farm")]
 pub struct Args {
+    /// As it was given to `baton up`
     dir: PathBuf,
 }
 

@@ -12,6 +12,7 @@ use crate::server::SecurityArgs;
 pub struct Args {
     /// The store, as the servers are given it
     url: String,
+    /// Where it takes connections, by default on port 7430
     #[arg(long, value_name = "HOST[:PORT]", value_parser = crate::input::host_to_listen_at::<{ crate::input::GATEWAY_PORT }>, required_unless_present = "forget")]
     listen: Option<String>,
     /// Where mounts find it, if not at --listen

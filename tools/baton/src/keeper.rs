@@ -19,6 +19,7 @@ pub struct Args {
     /// As in its credential. A keeper that starts under an earlier one's name takes its place
     #[arg(long, value_parser = crate::input::keeper)]
     name: String,
+    /// Where it takes connections, by default on port 7440
     #[arg(long, value_name = "HOST[:PORT]", value_parser = crate::input::host_to_listen_at::<{ crate::input::KEEPER_PORT }>)]
     listen: String,
     /// Its own, on a local disk whose syncs are fast and honest. It is made if need be

@@ -372,10 +372,46 @@ fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
     add("subtrees", "Subtrees that it owns", Gauge, &|shard| shard.subtrees.len() as f64);
     let Some(any) = status.shards.first() else { return };
     for name in any.gauges.keys() {
-        add(name, "As it is now", Gauge, &|shard| shard.gauges[name] as f64);
+        add(name, meaning_of_shard_figure(name), Gauge, &|shard| shard.gauges[name] as f64);
     }
     for name in any.counters.keys() {
-        add(name, "Since this start of the shard", Counter, &|shard| shard.counters[name] as f64);
+        add(name, meaning_of_shard_figure(name), Counter, &|shard| shard.counters[name] as f64);
+    }
+}
+
+/// A shard reports its figures by name, so that they can change without a change of the wire.
+fn meaning_of_shard_figure(name: &str) -> &'static str {
+    match name {
+        "appends" => "Appends to its log",
+        "blind_fences" => "Takeovers under release 0.2.0 that may have undone answers",
+        "cache_bytes" => "Pages in its memory",
+        "capabilities" => "What its clients may cache",
+        "changes" => "Requests that have changed something",
+        "clients" => "Clients that it knows",
+        "damaged_objects" => "Objects that were missing or corrupt when last read",
+        "dirty_bytes" => "Changes that are in its log and not yet in pages",
+        "expiries" => "Rights to write that have expired",
+        "exports" => "Subtrees that have moved away",
+        "holds" => "Files that a client has open, counted once for each client",
+        "imports" => "Subtrees that have moved here",
+        "keepers" => "Keepers that it commits through, or 0 if it goes through the store",
+        "keys_visited" => "Keys and holds that its work has looked at",
+        "listings" => "Listings of directories that it has sent",
+        "log_position" => "The end of its log",
+        "messages" => "Messages to and from clients and other shards",
+        "moves_in_flight" => "Moves under way",
+        "overdue_flushes" => "Files whose writers have not flushed a read lease after being asked",
+        "pages_loaded" => "Pages read from the store",
+        "pages_written" => "Pages written to the store",
+        "redirects" => "Requests that belonged to another shard",
+        "repeats" => "Changes that were sent again, and answered from their records",
+        "requests" => "Requests from clients",
+        "revocations" => "Capabilities taken back",
+        "transactions_in_flight" => "Changes under way that span shards",
+        "tries" => "Attempts at requests, of which one that waits makes several",
+        "undrained_bytes" => "Records that only the keepers have",
+        "waiting" => "Work that waits for a client, the store or another shard",
+        _ => "A figure of the shard",
     }
 }
 

@@ -36,6 +36,7 @@ pub struct Args {
 pub struct Relocation {
     /// From the file system's root, or inside one of this machine's mounts
     path: String,
+    /// A name from `baton status`
     #[arg(long, value_name = "SERVER")]
     to: String,
     #[command(flatten)]

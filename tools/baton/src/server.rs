@@ -24,6 +24,7 @@ pub struct Args {
     /// A server that starts under an earlier one's name takes its place
     #[arg(long)]
     name: String,
+    /// Where it takes connections, by default on port 7420
     #[arg(long, value_name = "HOST[:PORT]", value_parser = crate::input::host_to_listen_at::<{ crate::input::SERVER_PORT }>)]
     listen: String,
     /// Where clients and other servers find it, if not at --listen

@@ -54,7 +54,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{}{}{}{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{}{}{}{}{moves}",
             gateways(&status),
             crate::keepers::describe_with_logs(&keepers),
             volumes(&status),
@@ -62,7 +62,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             describe_losses(&losses),
             space(&status),
             level(&status),
-            witnesses(&status),
             orders(&cluster, &status)
         )
     });
@@ -185,15 +184,6 @@ fn level(status: &Status) -> String {
     {
         Some(next) => format!("Level {}. `baton upgrade` raises it to {next}.\n", status.level),
         None => format!("Level {}.\n", status.level),
-    }
-}
-
-fn witnesses(status: &Status) -> &'static str {
-    match status.servers.iter().any(|server| server.uses_witnesses) {
-        true => {
-            "Servers of an older release answer ahead of the store. Run `baton witnesses off`.\n"
-        }
-        false => "",
     }
 }
 

@@ -3,10 +3,8 @@
 use std::ffi::OsStr;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail};
-use baton_net::admin::{Request, ServerStatus};
 use baton_net::security::{self, Credential};
 use baton_net::{Dialer, Server};
 use clap::builder::TypedValueParser;
@@ -107,26 +105,6 @@ pub async fn connect(
     credential: Option<&Path>,
 ) -> Result<Dialer, baton_net::Error> {
     Dialer::connect_with(seeds, credential.map(Credential::read).transpose()?).await
-}
-
-/// Has one server store a setting, and waits until each that is up has followed. `None` if that takes longer.
-pub async fn have_all_follow(
-    dialer: &Dialer,
-    request: Request,
-    has_followed: impl Fn(&ServerStatus) -> bool,
-    patience: Duration,
-) -> anyhow::Result<Option<()>> {
-    // Only one that reads a level can raise it, or name all who keep it from that.
-    let up = dialer.status().await?.servers.into_iter().filter(|it| it.up);
-    let server = up.min_by_key(|it| std::cmp::Reverse(it.build.newest_level));
-    dialer.ask_at(&server.context("no server is up")?.address, &request).await?;
-    let all_follow = async {
-        while dialer.status().await?.servers.iter().any(|it| it.up && !has_followed(it)) {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        Ok(())
-    };
-    tokio::time::timeout(patience, all_follow).await.ok().transpose()
 }
 
 pub fn server_named(dialer: &Dialer, name: &str) -> anyhow::Result<Server> {

@@ -1,11 +1,13 @@
 use std::time::Duration;
 
+use anyhow::Context;
+use baton_net::Dialer;
 use baton_net::admin::Request;
 use baton_net::problems::Kind;
 use baton_protocol::Level;
 
 use crate::output::Output;
-use crate::target::{self, Target};
+use crate::target::Target;
 
 /// Each server reads the superblock once a second.
 const SPREADING: Duration = Duration::from_secs(5);
@@ -28,9 +30,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let was = dialer.status().await?.level;
     let level =
         if was.has_keepers() { Level::ceiling() } else { Level::ceiling().without_keepers() };
-    // Once the level is in the store, a server that lags only uses it later.
-    target::have_all_follow(&dialer, Request::Upgrade(level), |it| it.level >= level, SPREADING)
-        .await?;
+    raise(&dialer, level).await?;
     let level = level.max(was);
     args.output.print(&serde_json::json!({ "level": level, "was": was }), || {
         let outcome = match was < level {
@@ -45,4 +45,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     });
     Ok(())
+}
+
+/// Has one server store the level, and gives the others a moment to follow.
+async fn raise(dialer: &Dialer, level: Level) -> anyhow::Result<()> {
+    // Only one that reads a level can raise it, or name all who keep it from that.
+    let up = dialer.status().await?.servers.into_iter().filter(|it| it.up);
+    let server = up.min_by_key(|it| std::cmp::Reverse(it.build.newest_level));
+    dialer.ask_at(&server.context("no server is up")?.address, &Request::Upgrade(level)).await?;
+    let all_follow = async {
+        while dialer.status().await?.servers.iter().any(|it| it.up && it.level < level) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    // Once the level is in the store, a server that lags only uses it later.
+    tokio::time::timeout(SPREADING, all_follow).await.unwrap_or(Ok(()))
 }

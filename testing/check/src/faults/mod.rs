@@ -48,7 +48,7 @@ pub struct Options {
     pub seed: u64,
     #[arg(long, value_enum, default_value = "directory")]
     pub store: store::Kind,
-    /// Keep data in a store of its own, as docs/operations.md advises
+    /// Keep data in a store of its own, as docs/deploying.md advises
     #[arg(long)]
     data_apart: bool,
     /// Only these faults, or `none`; `baton-check list` names them [default: all but the extremes]

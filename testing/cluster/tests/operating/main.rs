@@ -1,6 +1,7 @@
 //! What an operator asks of a running cluster: who is in the way, and how is it doing.
 
 mod alerts;
+mod metrics;
 mod panels;
 
 use std::fs;

@@ -1,4 +1,4 @@
-//! Mounts that hold no keys to the store, and the deployments that docs/operations.md describes.
+//! Mounts that hold no keys to the store, and the deployments that docs/deploying.md describes.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 
 use crate::{MIB, assert_holds, noise, publish};
 
-const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
+const DEPLOYING: &str = include_str!("../../../../docs/deploying.md");
 const SECURITY: &str = include_str!("../../../../docs/security.md");
 const SERVER_SETTINGS: &str = include_str!("../../../../packaging/server.env");
 
@@ -146,7 +146,7 @@ struct Site {
 
 /// The rights that the documents tell an operator to give to this cephx user.
 fn documented_caps(user: &str) -> String {
-    let mut lines = OPERATIONS.lines().chain(SECURITY.lines());
+    let mut lines = DEPLOYING.lines().chain(SECURITY.lines());
     let line = lines.find(|line| line.contains(&format!("get-or-create client.{user} "))).unwrap();
     line.split('\'').nth(3).unwrap().into()
 }

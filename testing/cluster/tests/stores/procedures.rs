@@ -1,4 +1,4 @@
-//! The procedures of `docs/operations.md`, followed rightly and wrongly, beside a file system that
+//! The procedures of `docs/recovery.md`, followed rightly and wrongly, beside a file system that
 //! none of them may harm.
 
 use std::collections::BTreeMap;

@@ -42,7 +42,7 @@ pub struct Report {
 impl Report {
     pub fn verdict(&self) -> Result<()> {
         let found = self.problems.len();
-        ensure!(found == 0, "problems found: {found}; operations.md says what to do about each");
+        ensure!(found == 0, "problems found: {found}; recovery.md says what to do about each");
         match self.unchecked.first() {
             None => Ok(()),
             Some(first) => {

@@ -28,6 +28,7 @@ pub struct Args {
     /// One or more of the cluster's servers, and perhaps a volume to mount by itself
     #[arg(value_name = "HOST[:PORT][,...][:/VOLUME]")]
     pub(super) addresses: String,
+    /// A directory of this machine
     pub(super) mountpoint: PathBuf,
     /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]
     #[arg(long)]
