@@ -13,6 +13,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton drain server-2\n  baton drain server-2 --undo")]
 pub struct Args {
+    /// A name from `baton status`
     server: String,
     /// Let it have directories again
     #[arg(long)]

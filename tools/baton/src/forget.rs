@@ -16,6 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
     after_help = "Example:\n  baton drain server-2    # and then stop it\n  baton forget server-2"
 )]
 pub struct Args {
+    /// A name from `baton status`
     server: String,
     #[command(flatten)]
     target: Target,

@@ -9,6 +9,7 @@ use clap::CommandFactory;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton manual /usr/local/share/man/man1")]
 pub struct Args {
+    /// It is made if need be
     directory: PathBuf,
 }
 

@@ -38,7 +38,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct Watching {
     // Lets Prometheus and health checks watch the node; nothing was measured. It is off because it
     // opens a port. Turn it on in production. It has no journal entry; docs/operations.md says what it shows.
-    /// Serve /metrics for Prometheus, and /health, here. /metrics needs one of the next two options
+    /// Serve /metrics for Prometheus, and /health, here. /metrics also needs --metrics-password-file or --metrics-open
     #[arg(long, env = "BATON_METRICS", value_name = "HOST:PORT", value_parser = crate::input::resolved_address)]
     metrics: Option<SocketAddr>,
     /// Have /metrics ask for the password in this file's first line, with any user name

@@ -39,6 +39,7 @@ enum Verb {
     Add {
         #[command(flatten)]
         store: StoreArg,
+        /// Each keeper's name, as in its credential, and its address
         #[arg(required = true, value_name = "NAME=HOST[:PORT]", value_parser = keeper_at)]
         keepers: Vec<KeeperAt>,
     },
@@ -47,6 +48,7 @@ enum Verb {
     Remove {
         #[command(flatten)]
         store: StoreArg,
+        /// A name from `baton status`
         name: String,
     },
     /// Add a keeper, and then remove another. One that has only lost its disk needs no command
@@ -56,7 +58,9 @@ enum Verb {
     Replace {
         #[command(flatten)]
         store: StoreArg,
+        /// The name of the keeper that leaves
         old: String,
+        /// The name and address of a running keeper that takes its place
         #[arg(value_name = "NAME=HOST[:PORT]", value_parser = keeper_at)]
         new: KeeperAt,
     },
