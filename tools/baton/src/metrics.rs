@@ -305,10 +305,10 @@ impl Watched for Arc<baton_server::GatewayProcess> {
 fn measure_blocks(blocks: BlockTraffic, metrics: &mut Metrics) {
     for (name, help, count) in [
         ("reads", "Reads of blocks by clients", blocks.reads),
-        ("read_bytes", "What those reads returned", blocks.read_bytes),
-        ("fetched_bytes", "What was read from the store for them", blocks.fetched_bytes),
+        ("read_bytes", "Bytes that clients have read", blocks.read_bytes),
+        ("fetched_bytes", "Bytes that it has read from the store", blocks.fetched_bytes),
         ("writes", "Blocks created", blocks.writes),
-        ("written_bytes", "The size of those blocks", blocks.written_bytes),
+        ("written_bytes", "The size of the blocks that it has created", blocks.written_bytes),
         ("denied", "Calls that the caller had no right to make", blocks.denied),
         ("throttled", "Calls that met a limit", blocks.throttled),
     ] {
@@ -334,7 +334,7 @@ fn measure_space(status: &ServerStatus, metrics: &mut Metrics) {
         metrics.add(name, help, Samples::Labelled(MetricType::Gauge, "store", values.collect()));
     };
     add("store_used_bytes", "What the store holds", |space| space.used_bytes);
-    add("store_capacity_bytes", "What it can hold", |space| space.capacity_bytes);
+    add("store_capacity_bytes", "What the store can hold", |space| space.capacity_bytes);
 }
 
 fn measure_volumes(status: &ServerStatus, metrics: &mut Metrics) {
@@ -343,12 +343,12 @@ fn measure_volumes(status: &ServerStatus, metrics: &mut Metrics) {
             status.volumes.iter().filter_map(|it| Some((it.name.clone(), figure(it)? as f64)));
         metrics.add(name, help, Samples::Labelled(MetricType::Gauge, "volume", values.collect()));
     };
-    add("volume_used_bytes", "What its files hold", |it| Some(it.bytes));
-    add("volume_quota_bytes", "The most that they may hold", |it| it.quota.bytes);
+    add("volume_used_bytes", "What the volume's files hold", |it| Some(it.bytes));
+    add("volume_quota_bytes", "Its quota of bytes", |it| it.quota.bytes);
     add("volume_used_files", "Its files, links and directories", |it| Some(it.files));
-    add("volume_quota_files", "The most that it may have", |it| it.quota.files);
-    add("volume_snapshots", "How many it has", |it| Some(it.snapshots.as_ref()?.count.into()));
-    add("volume_newest_snapshot_timestamp_seconds", "When its newest was taken", |it| {
+    add("volume_quota_files", "Its quota of files", |it| it.quota.files);
+    add("volume_snapshots", "Its snapshots", |it| Some(it.snapshots.as_ref()?.count.into()));
+    add("volume_newest_snapshot_timestamp_seconds", "When its newest snapshot was taken", |it| {
         Some(it.snapshots.as_ref()?.newest.as_ref()?.taken.0.max(0) as u64 / 1_000_000_000)
     });
     add("volume_schedule_failing", "1 while a snapshot that is due cannot be taken", |it| {
@@ -443,8 +443,8 @@ impl Watched for WatchedMount {
             ("renewals", "Renewals of a read lease", stats.renewals),
             ("revocations", "Capabilities taken back", stats.revocations),
             ("cache_hits", "Answers from the client's cache, below the kernel's", stats.cache_hits),
-            ("blocks_fetched", "Reads from the store", stats.blocks_fetched),
-            ("blocks_uploaded", "Writes to the store", stats.blocks_uploaded),
+            ("blocks_fetched", "Blocks read from a gateway or the store", stats.blocks_fetched),
+            ("blocks_uploaded", "Blocks written to a gateway or the store", stats.blocks_uploaded),
             ("expiries", "Times that the mount has lost its write lease", stats.expiries),
             ("lost_writes", "Times that a file's unsynced changes were lost", stats.lost_writes),
         ];
@@ -462,9 +462,11 @@ impl Watched for WatchedMount {
             );
         };
         by_operation("mount_fuse_requests", "Requests of the kernel", |it| it.requests as f64);
-        by_operation("mount_fuse_seconds", "From reading them to their answers", |it| {
-            it.time.as_secs_f64()
-        });
+        by_operation(
+            "mount_fuse_seconds",
+            "Time from reading the kernel's requests to answering them",
+            |it| it.time.as_secs_f64(),
+        );
     }
 
     fn problems(&self) -> Vec<Problem> {

@@ -315,7 +315,7 @@ impl Watched for Arc<Status> {
             self.failure.lock().is_some().into(),
         );
         if let Some(every) = self.every {
-            gauge("mirror_interval_seconds", "Its --every", every.as_secs_f64());
+            gauge("mirror_interval_seconds", "The interval between its runs", every.as_secs_f64());
         }
     }
 

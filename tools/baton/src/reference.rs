@@ -85,5 +85,6 @@ fn the_reference_of_the_commands_is_up_to_date() {
     let mut page = format!("{HEAD}\n## Common options\n{TABLE}");
     page.extend(uses.keys().cloned());
     page.extend(commands.iter().map(|it| section(it, |arg| uses.contains_key(&row(arg)))));
-    expect_test::expect_file!["../../../docs/commands.md"].assert_eq(&page);
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+    expect_test::expect_file![path].assert_eq(&page);
 }

@@ -85,5 +85,5 @@ fn every_metric_that_a_document_or_a_rule_names_exists_and_the_reference_has_all
         println!("missing: {missing:?}");
         missing.is_empty()
     });
-    expect_test::expect_file!["../../../../docs/metrics.md"].assert_eq(&reference(&scrapes));
+    expect_test::expect_file![source("docs/metrics.md")].assert_eq(&reference(&scrapes));
 }

@@ -71,11 +71,15 @@ impl Watched for Arc<KeeperProcess> {
             ("links", "Connections from servers", status.links as f64),
             ("stalled_seconds", "Its present wait for its disk", status.stalled_ms / 1e3),
             ("undrained_bytes", "Records that the store may lack", contents.undrained_bytes as f64),
-            ("room_bytes", "The most that those may take", contents.room_bytes as f64),
+            (
+                "room_bytes",
+                "Its room for records that the store may lack",
+                contents.room_bytes as f64,
+            ),
             ("subjects", "Logs and objects that it has notes of", contents.subjects as f64),
             (
                 "subjects_behind",
-                "Those for which it has yet to catch up",
+                "Logs and objects for which it has yet to catch up",
                 contents.subjects_behind as f64,
             ),
             (
