@@ -12,3 +12,8 @@ fn imports_run_one_way() {
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }
+
+#[test]
+fn so_do_those_inside_each_folder() {
+    Sources::read(env!("CARGO_MANIFEST_DIR")).assert_no_circles();
+}

@@ -4,45 +4,13 @@
 //! store, the caller reads and writes the bytes instead, and so meets those paths' patience and errors.
 
 use std::ops::Range;
-use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
 
 use baton_client_core::{Excerpt, Write};
-use baton_protocol::{BlockId, Error as Refusal, Id, Original, Tick, WINDOW};
+use baton_protocol::{Error as Refusal, WINDOW};
 use bytes::Bytes;
-use futures::future::{Either, select};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use crate::driver::Driver;
-use crate::{BlockCopy, Copied, Error, File, PastNode, Result, SnapshotTree};
-
-/// Under way at once, for all files. That is an eighth of what a gateway allows a session by default.
-const WINDOWS_MAX: u32 = 64;
-/// In one flush. With fewer, a store that is slow to answer would mostly be idle.
-const WINDOWS_MIN: u32 = 8;
-/// Before a block that was over a gateway's limit is offered again.
-const PAUSE: Duration = Duration::from_millis(50);
-
-pub(crate) struct Copies {
-    under_way: Semaphore,
-    pace: Mutex<Pace>,
-}
-
-struct Pace {
-    /// In one flush. The file's readers wait for that, so it is kept to a part of a read lease.
-    windows: u32,
-    /// After a failure, the shortcut is not tried before this.
-    resumes: Tick,
-}
-
-impl Default for Copies {
-    fn default() -> Copies {
-        let pace = Pace { windows: WINDOWS_MIN, resumes: Tick::default() };
-        Copies { under_way: Semaphore::new(WINDOWS_MAX as usize), pace: pace.into() }
-    }
-}
+use crate::copy_pace::{Copies, Pace, WINDOWS_MAX, WINDOWS_MIN};
+use crate::{Error, File, PastNode, Result, SnapshotTree};
 
 /// A file that is copied. It gives nothing of a file that lacks a write which this machine has lost.
 #[derive(Clone, Copy)]
@@ -109,7 +77,7 @@ impl File {
 
     async fn copy(&self, offset: u64, excerpt: &Excerpt) -> Result<u64> {
         let driver = self.client.driver();
-        let (Copies { under_way, pace }, host) = (&driver.copies, &driver.host);
+        let (Copies { under_way, pace }, host) = (self.client.copies(), &driver.host);
         let Pace { windows, resumes } = *pace.lock();
         let Some(copy) = excerpt.copy_to(offset, windows.into()).filter(|_| host.now() >= resumes)
         else {
@@ -134,25 +102,5 @@ impl File {
             pace.lock().windows = WINDOWS_MAX.min(2 * windows);
         }
         self.end_write().await.map(|()| len)
-    }
-}
-
-impl Driver {
-    pub async fn copy_block(self: Arc<Self>, file: Id, block: BlockId, original: Original) {
-        let copy = async {
-            loop {
-                match self.host.copy(BlockCopy { file, block, original }).await {
-                    Ok(Copied::OverLimit) => self.host.sleep(PAUSE).await,
-                    outcome => return outcome == Ok(Copied::Stored),
-                }
-            }
-        };
-        let patience = self.host.sleep(self.host.leases().read);
-        if let Either::Left((true, _)) = select(pin!(copy), patience).await {
-            return self.with(|core| core.uploaded(file, block, Ok(original.hash)));
-        }
-        self.with(|core| core.uploaded(file, block, Err(Refusal::Raced.into())));
-        // An attempt that was not answered may have stored it.
-        self.discard(file, block).await;
     }
 }

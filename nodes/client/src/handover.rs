@@ -2,17 +2,8 @@
 
 use baton_client_core::Handle;
 use baton_protocol::{Id, Tick};
-use serde::{Deserialize, Serialize};
 
-use crate::{Client, File, Generation};
-
-/// What a client leaves to its heir.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Estate {
-    pub(crate) core: baton_client_core::Estate,
-    /// The files with which other mounts have yet to catch up.
-    pub(crate) unannounced: Vec<Id>,
-}
+use crate::{Client, Estate, File, Generation};
 
 impl Client {
     /// Has all writes committed and all lent pages taken back. Returns whether that has happened already.

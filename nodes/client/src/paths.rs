@@ -56,6 +56,12 @@ fn ends_in_slash(path: &Path) -> bool {
     path.as_os_str().as_bytes().ends_with(b"/")
 }
 
+impl Client {
+    pub fn paths(&self) -> Paths {
+        Paths::new(self.clone())
+    }
+}
+
 impl Paths {
     pub(crate) fn new(client: Client) -> Paths {
         Paths { client, umask: 0o022 }

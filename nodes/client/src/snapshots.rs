@@ -8,7 +8,7 @@ use baton_protocol::{Extent, Id, Layout, Name, Op, Outcome, Timestamp};
 use bytes::Bytes;
 
 use crate::blocks::Fault;
-use crate::read::{claim, gather};
+use crate::file::read::{claim, gather};
 use crate::{Client, Error, Result};
 
 impl Client {

@@ -1,11 +1,10 @@
 //! Volumes, and how full they are. Only an admin's credential may change them.
 
-use baton_protocol::message::{Fact, ToClient};
 use baton_protocol::volume::Capacity;
 use baton_protocol::volume::{QuotaChange, Volume, VolumeReport};
-use baton_protocol::{Entry, Error as Refusal, Id, Ino, Name, NewInode, Op, Outcome};
+use baton_protocol::{Entry, Error as Refusal, Id, Name, NewInode, Op, Outcome};
 
-use crate::names::created_entry;
+use crate::names::changes::created_entry;
 use crate::{Client, Error, Result};
 
 /// What `df` shows where files are not limited.
@@ -17,26 +16,6 @@ pub struct Volumes {
     pub volumes: Vec<VolumeReport>,
     /// Otherwise some server has not answered.
     pub is_exact: bool,
-}
-
-/// A volume that is mounted by itself.
-#[derive(Clone, Debug)]
-pub struct Top {
-    pub name: Name,
-    pub id: Id,
-}
-
-impl Top {
-    /// Gives its directory the inode number of a root, by which a mount knows its own.
-    pub(crate) fn renumber(&self, message: &mut ToClient) {
-        let ToClient::Reply(reply) = message else { return };
-        for fact in &mut reply.facts {
-            match fact {
-                Fact::Inode { id, inode, .. } if *id == self.id => inode.ino = Ino::ROOT,
-                _ => {}
-            }
-        }
-    }
 }
 
 impl Client {

@@ -12,7 +12,7 @@ use baton_protocol::pack::{PackId, Part};
 use baton_protocol::{BRANCHES_GUESSED, GUESSES_MAX, Id, Layout, Tick};
 use rustc_hash::FxHashMap;
 
-use super::{Cache, Sponsor, home};
+use super::{Cache, Guessed, Sponsor, home};
 use crate::turn::Turn;
 use crate::{LinkId, extents};
 
@@ -45,15 +45,6 @@ impl Guesses {
         }
         self.given_back.get(&home).is_some_and(|at| asked <= *at)
     }
-}
-
-/// Which files' blocks are fetched on a guess.
-#[derive(Clone, Copy)]
-pub enum Guessed {
-    /// Those that cost less to send than to ask for.
-    TinyFiles,
-    /// Larger ones too.
-    SmallFiles,
 }
 
 /// Layouts that lie side by side in a pack.

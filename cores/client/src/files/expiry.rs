@@ -11,8 +11,8 @@ use baton_protocol::{Id, Release, Seq, Tick};
 
 use super::Files;
 use super::file::{Change, File, Job};
-use super::loan::Lapse;
-use super::locks::Locks;
+use super::state::loan::Lapse;
+use super::state::locks::Locks;
 use crate::Error;
 use crate::session::Session;
 

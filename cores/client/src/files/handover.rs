@@ -6,7 +6,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use super::Files;
 use super::file::File;
 use super::openings::Opening;
-use super::watch::Watchers;
+use super::state::watch::Watchers;
 use crate::Handle;
 use crate::estate::{FileEstate, HoldEstate, OpeningEstate};
 use crate::session::Session;

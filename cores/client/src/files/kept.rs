@@ -16,43 +16,17 @@
 
 use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{AttrChange, Id, Op, Outcome, Seq, Tick};
+use baton_protocol::{AttrChange, Id, Op, Outcome, Seq};
 
-use super::buffer::{Standing, Waiter};
 use super::file::{Change, File, Job};
+use super::state::buffer::{Standing, Waiter};
+use super::state::kept::Step;
 use super::{Answered, Files, Write};
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Unstored};
 
 /// No page is handed out for storing while the client keeps this many times its usual buffers.
 const WRITE_BACK_BUFFERS: usize = 4;
-
-/// Where on its way a batch can be refused.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Step {
-    Upload,
-    /// The shard has refused the flush, or the grant for it.
-    Commit,
-    /// The shard cannot even log an answer.
-    Log,
-}
-
-#[derive(Default)]
-pub(super) struct Kept {
-    /// Why an upload has been refused, if none has succeeded since.
-    upload: Option<Error>,
-    /// The same of a commit.
-    commit: Option<Error>,
-    /// The store is to be tried again, as soon as no change is in flight.
-    is_due: bool,
-    /// Since when a try has been under way, and has not been refused.
-    trying_since: Option<Tick>,
-    /// Until then, the shard is taken to be unable to log anything.
-    log_refused_until: Tick,
-    must_reconcile: bool,
-    /// Those who wait to hear what a truncate leaves of the kept writes.
-    after_truncate: Vec<Waiter>,
-}
 
 impl Files {
     /// Has the files whose turn has come try the store again.

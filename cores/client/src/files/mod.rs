@@ -2,9 +2,11 @@
 //!
 //! Each [`File`] takes its jobs in order and has one change in flight. Opening costs nothing: a
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
+//!
+//! Imports run one way. `state` has the parts of a file, and `file` puts them together. The other modules
+//! each have the rules for one part, and `advance` chooses among their steps.
 
-mod buffer;
-mod copy;
+mod advance;
 mod expiry;
 mod file;
 mod flush;
@@ -12,12 +14,12 @@ mod handover;
 mod hold;
 mod kept;
 mod loan;
-mod locks;
 mod marks;
 mod openings;
 mod orphans;
 mod shown;
 mod sponsors;
+mod state;
 mod stranded;
 mod timers;
 mod watch;
@@ -28,88 +30,22 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, ToShard};
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Error as Refusal, FLUSH_INLINE_MAX, Grant, Id, Lock, Op, Seq,
-    Tick, Token, WINDOW,
+    AttrChange, BlockHash, BlockId, Error as Refusal, Grant, Id, Lock, Op, Seq, Tick, Token,
 };
-use bytes::Bytes;
 
-use self::buffer::Waiter;
-pub use self::copy::{Copy, Excerpt};
 pub(crate) use self::expiry::Buffers;
-use self::file::{File, Job};
-pub use self::loan::Borrower;
+use self::file::{Answered, File, Job};
 use self::openings::Opening;
+use self::state::buffer::Waiter;
+pub use self::state::copy::{Copy, Excerpt};
+pub use self::state::hold::Tenure;
+pub use self::state::loan::Borrower;
+use self::state::watch::Watchers;
+pub use self::state::write::Write;
 use self::timers::Timers;
-use self::watch::Watchers;
 use crate::extents::KnownLayout;
 use crate::session::Session;
 use crate::{Answer, Attr, Effect, Error, Handle, LinkId, Ticket, Urgency, View};
-
-/// A change to a file's data. Each is atomic.
-#[derive(Clone, Debug)]
-pub enum Write {
-    /// At most [`Write::AT_MAX`] bytes.
-    At(u64, Bytes),
-    /// Runs of bytes from a mapping's pages, in order: at most [`Write::RUNS_MAX`], with as many bytes
-    /// in all as `At`. Their stores have returned long ago, so they are kept, and do not fail, if the
-    /// store refuses. They mend no loss by themselves.
-    Back(Vec<(u64, Bytes)>),
-    /// At most [`Write::APPEND_MAX`] bytes.
-    Append(Bytes),
-    /// As `At`, but mends no loss.
-    MaybeAppend(u64, Bytes),
-    /// As `At`, by a caller that has sought the file's end. To a loss it is an append.
-    AtTheEnd(u64, Bytes),
-    /// As `At`, but fails with `Raced` if this tenure is over. It mends no loss either.
-    Within(u64, Bytes, Tenure),
-    /// As `Within`, of a mapping's runs and the bytes between them. Those were read from the file in
-    /// this tenure, and might undo another client's write in a later one.
-    Merged(u64, Bytes, Tenure),
-    Punch(Range<u64>),
-    /// A punch that also makes the file reach the hole's end.
-    Zero(Range<u64>),
-    ExtendTo(u64),
-    /// It fails with `Raced`, and changes nothing, if a block is not copied.
-    Copy(Copy),
-}
-
-/// An unbroken stretch of time in which no other client can write to a file.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Tenure(u64);
-
-impl Write {
-    pub const AT_MAX: usize = WINDOW as usize;
-    /// As many as one page can have.
-    pub const RUNS_MAX: usize = buffer::PIECES_MAX;
-    pub const APPEND_MAX: usize = FLUSH_INLINE_MAX as usize;
-
-    /// Whether its bytes were stored into a mapping. The kernel hands those over a page at a time.
-    fn is_of_a_mapping(&self) -> bool {
-        matches!(self, Write::Back(_) | Write::Merged(..))
-    }
-
-    fn tenure(&self) -> Option<Tenure> {
-        if let Write::Within(.., it) | Write::Merged(.., it) = self { Some(*it) } else { None }
-    }
-
-    /// How large the file must be allowed to be. An append needs its length on top of the size.
-    fn end(&self) -> u64 {
-        let end_of = |offset: u64, data: &Bytes| offset.saturating_add(data.len() as u64);
-        match self {
-            Write::At(offset, data)
-            | Write::MaybeAppend(offset, data)
-            | Write::AtTheEnd(offset, data)
-            | Write::Within(offset, data, _)
-            | Write::Merged(offset, data, _) => end_of(*offset, data),
-            Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),
-            Write::Append(data) => data.len() as u64,
-            Write::Punch(_) => 0,
-            Write::Zero(hole) => hole.end,
-            Write::ExtendTo(size) => *size,
-            Write::Copy(copy) => copy.range().end,
-        }
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Files {
@@ -464,5 +400,3 @@ impl Files {
         }
     }
 }
-
-pub(crate) type Answered = Result<Answer, Error>;

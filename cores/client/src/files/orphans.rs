@@ -7,8 +7,8 @@
 use baton_protocol::LockMode;
 
 use super::Files;
-use super::buffer::Waiter;
 use super::file::{Change, File, Job};
+use super::state::buffer::Waiter;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Error, Ticket};

@@ -4,9 +4,9 @@
 use baton_protocol::{Id, LockMode};
 
 use super::Files;
-use super::buffer::Waiter;
 use super::file::{Change, File, Job};
-use super::kept::Step;
+use super::state::buffer::Waiter;
+use super::state::kept::Step;
 use crate::Error;
 use crate::error::StoreRefusal;
 use crate::session::Session;

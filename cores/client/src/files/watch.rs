@@ -12,82 +12,15 @@
 use std::ops::Range;
 
 use baton_protocol::message::ToShard;
-use baton_protocol::{Release, ShardId, Tick, shorten_for_drift};
+use baton_protocol::{Release, Tick, shorten_for_drift};
 
 use super::file::{Change, File};
+use super::state::watch::{Warning, Watchers};
 use crate::session::Session;
 use crate::{Answer, Effect, LinkId, Ticket};
 
-pub(super) struct Watch {
-    /// Since when the file has needed a hold that it does not have.
-    wanted_since: Option<Tick>,
-    /// Callers of [`Core::watch`](crate::Core::watch) that wait for that hold.
-    callers: Vec<Ticket>,
-    /// The shard that has refused a hold, and so is known to have had the file.
-    pub refused_by: Option<ShardId>,
-    /// Where and when we last said that we are watching.
-    said: Option<(LinkId, Tick)>,
-    /// When the cover that we last saw will end, unless its lease is renewed.
-    covered_until: Tick,
-    /// See [`Core::cover`](crate::Core::cover). It outlasts a link, since the shard waits out our lease.
-    cover: Range<Tick>,
-}
-
-/// Whether other clients have the file open, as far as its writer has heard.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Watchers {
-    None,
-    Some,
-    /// The shard has said so since the last flush was sent, whose answer may therefore be older.
-    Announced,
-}
-
-impl Watchers {
-    pub fn flush_sent(&mut self) {
-        if *self == Watchers::Announced {
-            *self = Watchers::Some;
-        }
-    }
-
-    pub fn flushed(&mut self, watched: bool) {
-        if *self != Watchers::Announced {
-            *self = if watched { Watchers::Some } else { Watchers::None };
-        }
-    }
-}
-
 /// Every kernel's pages are a multiple of this.
 const PAGE: u64 = 4096;
-
-/// Whether those who have the file open are sure to ask before they read. See [`Op::Warn`](baton_protocol::Op::Warn).
-#[derive(Default)]
-pub(super) struct Warning {
-    /// When the last that has been answered was asked for.
-    pub asked: Tick,
-    /// When one of them may last have caught up.
-    pub spent: Tick,
-}
-
-impl Watch {
-    /// Whoever opens a file brings the upper cache up to date with it.
-    pub fn new(session: &Session) -> Watch {
-        let covered_until = session.turn.now + session.config.leases.read / 2;
-        let cover = Tick(0)..Tick(0);
-        Watch {
-            wanted_since: None,
-            callers: Vec::new(),
-            refused_by: None,
-            said: None,
-            covered_until,
-            cover,
-        }
-    }
-
-    /// For a file that has been open for a time in which nothing is known to have covered it.
-    pub fn lapse(&mut self) {
-        self.covered_until = Tick(0);
-    }
-}
 
 impl File {
     /// A mapping asks nothing before it fails beyond its kernel's last page. So other kernels must be told of

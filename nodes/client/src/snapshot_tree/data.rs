@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::{PastNode, SnapshotTree, Version};
 use crate::blocks::Fault;
-use crate::read::{LAYOUT_SPAN, claim, gather};
+use crate::file::read::{LAYOUT_SPAN, claim, gather};
 use crate::{Error, Excerpt, Result};
 
 /// The kernel makes its reads this long only for a program that reads in order.

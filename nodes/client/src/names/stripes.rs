@@ -13,7 +13,7 @@ use baton_protocol::stripes::{Page, merge_inodes, merge_pages};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Name, NameHash, Op, XattrMode, acl};
 use futures::future::{try_join, try_join_all};
 
-use crate::{Attr, Client, DirPage, Error, Leased, Result, Stale};
+use crate::{Attr, Client, DirPage, Error, Leased, Result};
 
 /// It is valid for no time, and so has old times, unless those of every stripe are leased.
 pub(crate) fn cached_attr(core: &mut Core, dir: Id) -> Option<Leased<Attr>> {
@@ -29,14 +29,6 @@ pub(crate) fn cached_attr(core: &mut Core, dir: Id) -> Option<Leased<Attr>> {
 pub(crate) fn has_lease_on(core: &mut Core, dir: Id) -> bool {
     // Asking renews a lease, so each is asked.
     dir.stripes().filter(|it| core.has_home(*it) && !core.has_lease_on(*it)).count() == 0
-}
-
-/// An upper cache has what a stripe has said as the word of its directory.
-pub(crate) fn as_told(stale: Stale) -> Stale {
-    match stale {
-        Stale::Name(dir, name) => Stale::Name(dir.unstriped(), name),
-        Stale::Inode(id) => Stale::Inode(id.unstriped()),
-    }
 }
 
 /// Sorts things by the stripes of their names, and otherwise keeps their order.

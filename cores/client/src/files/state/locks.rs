@@ -3,7 +3,7 @@
 use baton_protocol::{Lock, LockMode};
 
 #[derive(Default)]
-pub(super) struct Locks(pub Vec<Lock>);
+pub(crate) struct Locks(pub Vec<Lock>);
 
 fn meet(a: &Lock, b: &Lock) -> bool {
     (a.kind, a.owner) == (b.kind, b.owner) && a.first <= b.last && b.first <= a.last

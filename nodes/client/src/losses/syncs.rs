@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error as Refusal, Id};
+use baton_protocol::{Error as Refusal, Id, Op};
 use futures::future::{Either, join, join_all, join3, select, try_join, try_join_all};
 
 use crate::{Client, Error, Result};
@@ -32,6 +32,27 @@ impl Unstored {
 }
 
 impl Client {
+    /// Flushes and releases everything, and tells the shards that nobody need wait for this
+    /// client again. It waits for as long as the cluster is down. But what the store refuses is lost:
+    /// this then logs each file that lacks a write, by its path, and fails.
+    pub async fn shutdown(&self) -> Result<()> {
+        let synced = self.store_all().await;
+        let mut kept = Vec::new();
+        if synced.is_err() {
+            for file in self.unstored().await {
+                let fate = if file.is_kept { "not stored, and are now lost" } else { "lost" };
+                tracing::error!("writes to {} were {fate} ({})", file.place(), file.why);
+                let (id, session) = (file.id, self.session());
+                let record = self.driver().ask(Op::SetLoss { id, session, is_lost: true });
+                kept.extend(file.is_kept.then_some(record));
+            }
+        }
+        let records = join(join_all(kept), self.record_losses());
+        self.within(self.driver().host.leases().read, records).await;
+        self.driver().end(true).await;
+        synced.and(self.driver().with(|core| core.report_any_loss()))
+    }
+
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
         if id.is_directory() {

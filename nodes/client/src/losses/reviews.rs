@@ -8,25 +8,15 @@ use baton_protocol::{Id, Machine, MarkReport, Op, Outcome};
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 
+use crate::client::Inheritance;
 use crate::{Client, Error, File, Result};
 
 const REVIEWS_AT_ONCE: usize = 64;
 
-/// What a mount knows of the others that have been in its place.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Inheritance {
-    /// One of them may still be making writes.
-    pub is_shared: bool,
-    /// How often one has come or gone.
-    pub changes: u64,
-    /// None can lose anything more, and this one knows what they have.
-    pub is_complete: bool,
-}
-
 impl Client {
     /// For when another client has come to this one's place, or has left it.
     pub fn share_its_place(&self, is_shared: bool) {
-        let mut known = self.driver().inheritance.lock();
+        let mut known = self.inheritance().lock();
         *known = Inheritance { is_shared, changes: known.changes + 1, is_complete: false };
     }
 
@@ -139,18 +129,18 @@ impl Client {
     /// From now on, what the mounts that this one may have replaced have lost counts as lost here.
     pub async fn inherit_losses(&self) -> Result<()> {
         let driver = self.driver();
-        let known = *driver.inheritance.lock();
+        let known = *self.inheritance().lock();
         if !known.is_complete {
             let mut marks = self.marks_of_other_mounts().await?;
             driver.with(|core| marks.retain(|it| core.succeeds(&it.mark)));
-            if !known.is_shared && driver.inheritance.lock().changes == known.changes {
+            if !known.is_shared && self.inheritance().lock().changes == known.changes {
                 self.evict_dead_predecessors(&marks).await;
             }
             marks.retain(|it| !it.mark.is_blank());
             self.review_all(marks.iter().map(|it| it.id).collect()).await?;
             // No flush covers the stores into pages that are still lent.
             let has_lent = marks.iter().any(|it| it.mark.has_pages && !it.is_lost);
-            let mut now = driver.inheritance.lock();
+            let mut now = self.inheritance().lock();
             now.is_complete |= *now == known && !known.is_shared && !has_lent;
         }
         Ok(())

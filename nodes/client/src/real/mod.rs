@@ -1,5 +1,8 @@
 //! The [`Host`] of real clocks, sockets and stores, on Tokio.
 
+mod reporter;
+mod routes;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +19,9 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 
-use crate::driver::cork;
-use crate::real_routes::RealRoutes;
-use crate::reporter::Reporter;
+use self::reporter::Reporter;
+use self::routes::RealRoutes;
+use crate::cork;
 use crate::routing::Routes;
 use crate::{Host, Link, Space, Upload, Uploaded, Uploading};
 

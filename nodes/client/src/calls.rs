@@ -1,34 +1,45 @@
-//! Ties each call to the [`Generation`] in which it began.
-//!
-//! A call takes several steps, such as a lookup, a flush and a rename, and the client may expire
-//! between any two. So the generation travels with the call's future, and every change that the
-//! future asks for is checked against it, however deep in the call that is.
+//! Sets what [travels with a call](crate::call), and tells of the client's generation.
 
 use std::time::Duration;
 
-use baton_client_core::Core;
 use baton_protocol::Tick;
-use baton_protocol::sabotage::{Defence, is_off};
 
-use crate::{Client, Error, Generation, Result};
-
-tokio::task_local! {
-    static BEGAN: Generation;
-}
-
-/// The generation of the call that is being polled. Outside any call, it is the current one.
-pub(crate) fn of_the_call(core: &Core) -> Generation {
-    BEGAN.try_with(|began| *began).unwrap_or(core.generation())
-}
-
-/// Fails if the client has expired since the call that is being polled began, or its caller has gone.
-pub(crate) fn check(core: &Core) -> Result<()> {
-    crate::caller::check()?;
-    let is_current = of_the_call(core) == core.generation() || is_off(Defence::OldCallsAreVoid);
-    if is_current { Ok(()) } else { Err(Error::Lost) }
-}
+use crate::call::{BEGAN, CALLER, UNTIL, USER};
+use crate::{Caller, Client, Generation};
 
 impl Client {
+    /// Runs `call` for somebody who may [go away](Client::withdraw_call). Without one it is seen through.
+    pub fn called_by<F: Future>(
+        caller: Option<Caller>,
+        call: F,
+    ) -> impl Future<Output = F::Output> {
+        CALLER.scope(caller, call)
+    }
+
+    /// Names the user behind `call`, in the place of [`Options::user`](crate::Options::user).
+    pub fn on_behalf_of<F: Future>(user: u32, call: F) -> impl Future<Output = F::Output> {
+        USER.scope(user, call)
+    }
+
+    /// The call begins no further change, and those that it is waiting for are withdrawn.
+    pub fn withdraw_call(&self, caller: &Caller) {
+        self.driver().withdraw(|| caller.leave());
+    }
+
+    /// Returns once every change that has been withdrawn is answered, or past its deadline.
+    pub async fn outwait_withdrawn_calls(&self) {
+        let driver = self.driver();
+        while driver.with(|core| core.may_orphans_be_made()) {
+            driver.host.sleep(driver.host.leases().read / 16).await;
+        }
+    }
+
+    /// The removals, renames and changes of attributes of `call` are made before the host's clock reaches
+    /// `until`, whoever is frozen meanwhile. Otherwise they are never made, and fail with `Overdue`.
+    pub fn no_later_than<F: Future>(until: Tick, call: F) -> impl Future<Output = F::Output> {
+        UNTIL.scope(until, call)
+    }
+
     /// How many times the client has found that it had expired.
     pub fn generation(&self) -> Generation {
         self.driver().with(|core| core.generation())

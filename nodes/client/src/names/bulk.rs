@@ -4,7 +4,7 @@
 use baton_protocol::bulk::{BYTES_MAX, Found, NAMES_MAX, Scanned, Wanted, WholeFile};
 use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome};
 
-use crate::stripes::by_stripe;
+use super::stripes::by_stripe;
 use crate::{Client, Error, Result};
 
 impl Client {

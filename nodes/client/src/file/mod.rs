@@ -1,4 +1,9 @@
-//! An open file: writing, syncing and locking. Reading is in [`crate::read`].
+//! An open file: writing, syncing and locking. Reading is in [`crate::file::read`].
+
+mod catch_up;
+pub(crate) mod read;
+mod readahead;
+mod write_back;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -13,15 +18,16 @@ use futures::FutureExt;
 use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 
-use crate::read::ReadaheadState;
-use crate::{Attr, Client, Error, Leased, Result};
+use self::readahead::ReadaheadState;
+pub use self::write_back::LentPages;
+use crate::{Access, Attr, Client, Error, Leased, Result, call};
 
 /// Dropping it is `close`: what is still buffered is flushed in the background.
 pub struct File {
     pub(crate) client: Client,
     pub(crate) id: Id,
     pub(crate) handle: Handle,
-    pub(crate) readahead: Mutex<ReadaheadState>,
+    readahead: Mutex<ReadaheadState>,
 }
 
 impl Drop for File {
@@ -33,6 +39,14 @@ impl Drop for File {
 impl std::fmt::Debug for File {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "File({})", self.id)
+    }
+}
+
+impl Client {
+    /// Asks nobody, so it cannot fail. The file stays readable if it is unlinked from now on.
+    pub fn open(&self, id: Id, access: Access) -> File {
+        let handle = self.driver().with(|core| core.open_in(call::generation(core), id, access));
+        File::new(self.clone(), id, handle)
     }
 }
 

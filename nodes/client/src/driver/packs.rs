@@ -11,22 +11,13 @@ use baton_protocol::{Id, Op};
 use bytes::Bytes;
 use futures::future::{Either, select};
 
-use crate::driver::Driver;
+use super::Driver;
 
 /// After a pack has been late, none is tried for so many read leases.
 const REST_LEASES: u32 = 5;
 
 /// The pack has not come in time, which says nothing against it.
 struct Late;
-
-impl crate::Client {
-    /// Dials every shard and gateway now, so that no first call has to. Idle links hold no lease.
-    pub fn dial_early(&self) {
-        self.driver().host.dial_early();
-        let shards = self.driver().host.shards();
-        self.driver().with(|core| shards.into_iter().for_each(|shard| core.link_early(shard)));
-    }
-}
 
 impl Driver {
     /// For a question about names whose listing has been granted, and has yet to be fetched.

@@ -3,29 +3,32 @@
 //! There is no task that owns the core. Whoever has input for it takes the lock, steps it, and
 //! carries out its effects, so a request reaches the socket from the caller's own thread.
 
-pub(crate) mod cork;
+mod announcements;
+mod guesses;
+mod packs;
+mod watched;
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Stale, Ticket};
+use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Stale, Ticket, Urgency};
 use baton_net::problems::{self, Report};
 use baton_protocol::message::{Rights, ToShard};
-use baton_protocol::{Id, Op, Outcome, SessionId, Tick};
+use baton_protocol::{BlockHash, BlockId, Id, Op, Outcome, SessionId, Tick};
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, Either, OptionFuture, abortable, select};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
-use self::cork::Cork;
-use crate::catch_up::Watched;
-use crate::copies::Copies;
-use crate::reviews::Inheritance;
-use crate::transfers::UploadQueue;
-use crate::{BlockCache, Error, Estate, Host, Options, Result, Stats, generation};
+pub(crate) use self::guesses::TINY_FILE;
+use self::watched::Watched;
+use crate::cork::Cork;
+use crate::transfers::{Store, UploadQueue, Uploader, Writer};
+use crate::{BlockCache, Error, Host, Options, Result, Stats, call};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
 /// A check of the invariants looks at every open file, so a busy client checks only now and then.
@@ -37,22 +40,27 @@ const CATCH_UPS_BEGUN: usize = 32;
 /// The answers to so many messages that have come together share a packet.
 const ANSWERED_TOGETHER: usize = 8;
 
+/// What a client leaves to its heir.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Estate {
+    pub(crate) core: baton_client_core::Estate,
+    /// The files with which other mounts have yet to catch up.
+    pub(crate) unannounced: Vec<Id>,
+}
+
 pub(crate) struct Driver {
     pub host: Arc<dyn Host>,
     pub options: Options,
     pub session: SessionId,
     pub blocks: BlockCache,
-    pub blocks_fetched: AtomicU64,
-    pub packs_rest_until: Mutex<Tick>,
+    pub store: Arc<Store>,
+    packs_rest_until: Mutex<Tick>,
     pub watched: Watched,
-    pub uploads: UploadQueue,
-    pub copies: Copies,
+    uploads: Arc<UploadQueue>,
     catch_up_turns: Semaphore,
     pub rights: Rights,
     /// Notified whenever a write is lost.
     pub lost: Notify,
-    pub inheritance: Mutex<Inheritance>,
-    /// It is locked before `state`.
     checks_invariants: bool,
     state: Mutex<State>,
     /// The core wants to be polled sooner than the timer is set for.
@@ -135,17 +143,12 @@ impl Driver {
         let driver = Arc::new(Driver {
             rights: host.rights(),
             blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
-            blocks_fetched: AtomicU64::new(0),
+            store: Arc::new(Store::new(host.clone())),
             packs_rest_until: Mutex::default(),
             watched: Watched::default(),
-            uploads: UploadQueue::default(),
-            copies: Copies::default(),
+            uploads: Arc::default(),
             catch_up_turns: Semaphore::new(CATCH_UPS_BEGUN),
             lost: Notify::new(),
-            inheritance: Mutex::new(Inheritance {
-                is_shared: options.shares_its_place,
-                ..Inheritance::default()
-            }),
             checks_invariants: host.checks_invariants(),
             state: Mutex::new(state),
             earlier: Notify::new(),
@@ -180,7 +183,7 @@ impl Driver {
 
     pub fn stats(&self) -> Stats {
         Stats {
-            blocks_fetched: self.blocks_fetched.load(Relaxed),
+            blocks_fetched: self.store.blocks_fetched.load(Relaxed),
             ..self.state.lock().core.stats()
         }
     }
@@ -204,8 +207,8 @@ impl Driver {
         let begun = self.with_state(|state| {
             if is_guarded {
                 state.check_not_ending()?;
-                generation::check(&state.core)?;
-                crate::caller::note(Ticket(state.last_ticket + 1));
+                call::check(&state.core)?;
+                call::note(Ticket(state.last_ticket + 1));
             }
             state.last_ticket += 1;
             state.callers.insert(Ticket(state.last_ticket), sender);
@@ -222,10 +225,10 @@ impl Driver {
         let (sender, answer) = oneshot::channel();
         let ticket = self.with_state(|state| {
             state.check_not_ending()?;
-            crate::caller::check()?;
+            call::check_caller()?;
             state.last_ticket += 1;
             let ticket = Ticket(state.last_ticket);
-            crate::caller::note(ticket);
+            call::note(ticket);
             state.callers.insert(ticket, sender);
             change(&mut state.core, ticket);
             Ok::<_, Error>(ticket)
@@ -246,7 +249,7 @@ impl Driver {
         if let Some(answer) = self.answer_from_pack(&op).await {
             return Ok(answer);
         }
-        let last_moment = crate::leased_changes::last_moment_for(&op);
+        let last_moment = call::last_moment_for(&op);
         let (checked, answer) = self.begin_if(op.is_guarded(), |core, ticket| match last_moment {
             Some(last_moment) => core.call_by(ticket, op, last_moment),
             None => core.call(ticket, op),
@@ -312,7 +315,7 @@ impl Driver {
         let state = &mut *self.state.lock();
         // Read under the lock, so that a caller who had to wait for it cannot use an old lease.
         state.core.at(self.host.now());
-        if let Some(user) = crate::caller::user().or(self.options.user) {
+        if let Some(user) = call::user().or(self.options.user) {
             state.core.act_for(user);
         }
         let result = act(state);
@@ -332,6 +335,7 @@ impl Driver {
             state.core.check_invariants();
         }
         if state.stopped {
+            self.store.close();
             // The goodbyes must have left before anybody hears of the end, and ends the process.
             cork.pull();
             // Without links the core caches and buffers nothing. Otherwise a write could fail here,
@@ -375,13 +379,13 @@ impl Driver {
                 }
             }
             Effect::Upload { file, block, pieces } => {
-                self.host.spawn(self.clone().upload(file, block, pieces).boxed());
+                self.host.spawn(self.uploader().upload(file, block, pieces).boxed());
             }
             Effect::Copy { file, block, original } => {
-                self.host.spawn(self.clone().copy_block(file, block, original).boxed());
+                self.host.spawn(self.uploader().copy_block(file, block, original).boxed());
             }
             Effect::Discard { file, block } => {
-                self.host.spawn(self.clone().discard(file, block).boxed());
+                self.host.spawn(self.store.clone().discard(file, block).boxed());
             }
             Effect::Watched { file, went_through } => self.flushed_for_watchers(file, went_through),
             Effect::Warn(id, asked) => {
@@ -464,9 +468,13 @@ impl Driver {
         }
     }
 
+    fn uploader(self: &Arc<Self>) -> Uploader<Arc<Driver>> {
+        Uploader { writer: self.clone(), store: self.store.clone(), queue: self.uploads.clone() }
+    }
+
     fn forget(self: &Arc<Self>, number: u64, stale: Vec<Stale>) {
         let driver = self.clone();
-        let stale = stale.into_iter().map(crate::stripes::as_told).collect();
+        let stale = stale.into_iter().map(as_told).collect();
         let forgetting = self.options.upper_cache.as_ref().map(|upper| upper.forget(stale));
         self.host.spawn(Box::pin(async move {
             OptionFuture::from(forgetting).await;
@@ -542,10 +550,30 @@ impl Driver {
         }
         self.with(|core| core.unlinked(id));
     }
+}
 
-    /// Tells the operators of a block that the store has lost or corrupted.
-    pub fn report_damage(&self, key: &str, why: impl ToString) {
-        let (subject, detail) = (key.into(), why.to_string());
-        self.host.report(Report { kind: problems::Kind::Damaged, subject, detail });
+impl Writer for Arc<Driver> {
+    fn urgency(&self, file: Id, block: BlockId) -> Result<Urgency> {
+        self.look(|core| core.urgency(file, block))
+    }
+
+    fn is_awaited(&self, file: Id) -> Result<bool> {
+        self.look(|core| core.is_awaited(file))
+    }
+
+    fn another_name(&self, file: Id, block: BlockId) -> Option<BlockId> {
+        self.with(|core| core.another_name(file, block))
+    }
+
+    fn uploaded(&self, file: Id, block: BlockId, result: Result<BlockHash>) {
+        self.with(|core| core.uploaded(file, block, result));
+    }
+}
+
+/// An upper cache has what a stripe has said as the word of its directory.
+fn as_told(stale: Stale) -> Stale {
+    match stale {
+        Stale::Name(dir, name) => Stale::Name(dir.unstriped(), name),
+        Stale::Inode(id) => Stale::Inode(id.unstriped()),
     }
 }

@@ -72,7 +72,7 @@ impl Copy {
     }
 
     /// Its blocks are numbered on from `last_block`.
-    pub(super) fn fill(&self, batch: &mut Batch, last_block: &mut u64) {
+    pub(crate) fn fill(&self, batch: &mut Batch, last_block: &mut u64) {
         let Excerpt { file, ref range, ref extents } = self.0;
         let hole = |from: u64, to: u64| {
             (from < to).then(|| Extent { offset: from, len: to - from, source: Source::Hole })

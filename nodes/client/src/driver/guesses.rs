@@ -12,24 +12,16 @@ use std::time::Duration;
 
 use baton_client_core::Guessed;
 use baton_protocol::message::Listing;
-use baton_protocol::{Source, Tick, block};
+use baton_protocol::{Source, block};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use super::{Block, SMALL_BLOCK, Stripe};
-use crate::driver::Driver;
+use super::Driver;
+use crate::blocks::{BYTES_IN_FLIGHT, Block, SMALL_BLOCK, Stripe};
 
 pub(crate) const TINY_FILE: u64 = 2 * block::STRIPE;
-/// The credit starts at its limit, which is this part of the cache.
-const CACHE_SHARE: usize = 3;
-/// In a smaller cache, guesses would push out what is being read.
-const CACHE_MIN: usize = 16 << 20;
 /// A wait is taken to cost as much as fetching this.
 const WAIT_BYTES: usize = 256 << 10;
-/// More would stand in the way of what a reader is waiting for.
-const BYTES_IN_FLIGHT: u32 = 2 * SMALL_BLOCK;
 const BLOCKS_IN_FLIGHT: u32 = 16;
 /// One wait leads to no more guesses than this.
 const BLOCKS_MAX: usize = 1024;
@@ -39,44 +31,6 @@ const SLOW: Duration = Duration::from_millis(50);
 const CROWD_MEMORY: Duration = Duration::from_secs(300);
 /// What a shard can send of small files' data in four microseconds. So a guess of four round trips counts as cheap.
 const CHEAP_BYTES_PER_MICROSECOND: u64 = 400;
-
-pub(super) struct Credit {
-    bytes: Mutex<usize>,
-    limit: usize,
-    in_flight: Semaphore,
-    crowd_is_forgotten: Mutex<Tick>,
-    /// The shortest wait for a layout so far.
-    round_trip: Mutex<Option<Duration>>,
-}
-
-impl Credit {
-    pub fn new(capacity: usize) -> Credit {
-        let limit = if capacity < CACHE_MIN { 0 } else { capacity / CACHE_SHARE };
-        Credit {
-            bytes: Mutex::new(limit),
-            limit,
-            in_flight: Semaphore::new(BYTES_IN_FLIGHT as usize),
-            crowd_is_forgotten: Mutex::default(),
-            round_trip: Mutex::default(),
-        }
-    }
-
-    /// It earns only what it has cost. With more, guesses that are mostly wrong would go on for ever.
-    pub fn guess_was_used(&self, block: Block) {
-        self.earn(block.len as usize);
-    }
-
-    fn earn(&self, more: usize) {
-        let mut bytes = self.bytes.lock();
-        *bytes = self.limit.min(*bytes + more);
-    }
-
-    fn spend(&self, cost: usize) -> Option<()> {
-        let mut bytes = self.bytes.lock();
-        *bytes = bytes.checked_sub(cost)?;
-        Some(())
-    }
-}
 
 impl Driver {
     fn is_crowded(&self) -> bool {
@@ -146,13 +100,13 @@ impl Driver {
             .acquire_many(block.len.max(BYTES_IN_FLIGHT / BLOCKS_IN_FLIGHT))
             .await;
         self.look(|_| ()).ok().filter(|()| !self.is_crowded())?;
-        if cache.memory.lock().runs.contains_key(&(block, 0)) {
+        if cache.has_start_of(block) {
             return Some(Duration::ZERO);
         }
         cache.credit.spend(block.len as usize)?;
         let (began, stripes) =
-            (self.host.now(), cache.claim(self, block, block::stripes(0..block.len.into())));
-        cache.memory.lock().note_guess(block);
+            (self.host.now(), cache.claim(&self.store, block, block::stripes(0..block.len.into())));
+        cache.note_guess(block);
         let stripes = join_all(stripes.into_iter().map(Stripe::bytes)).await;
         stripes.iter().all(Result::is_ok).then(|| self.host.now() - began)
     }

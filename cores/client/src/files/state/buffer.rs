@@ -10,14 +10,15 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
+use super::hold::Tenure;
 use crate::BLOCK_NAMES;
 use crate::extents::Extents;
 use crate::{LinkId, Ticket};
 
 /// With one write on top, this keeps a batch within one flush's limit on extents.
-pub(super) const PIECES_MAX: usize = 2048;
+pub(crate) const PIECES_MAX: usize = 2048;
 /// Scattered small writes beyond this become blocks, so that they do not flood the shard's log.
-pub(super) const INLINE_PER_BATCH: u64 = FLUSH_INLINE_MAX / 4;
+pub(crate) const INLINE_PER_BATCH: u64 = FLUSH_INLINE_MAX / 4;
 /// What one piece and one batch cost in memory, roughly, beside their data.
 const PIECE_COST: usize = 128;
 const BATCH_COST: usize = 4096;
@@ -26,7 +27,7 @@ const BATCH_COST: usize = 4096;
 const BLOCK_COST: usize = 16 << 10;
 
 #[derive(Default)]
-pub(super) struct Buffer {
+pub(crate) struct Buffer {
     pub data: Extents,
     pub cost: usize,
     /// The window of the last write, and how often that has changed.
@@ -39,7 +40,7 @@ pub(super) struct Buffer {
 
 /// What some changes assume of an inode, and do to it beside its data and size.
 #[derive(Clone, Default)]
-pub(super) struct Marks {
+pub(crate) struct Marks {
     /// Of the last write.
     pub mtime: Option<Timestamp>,
     pub ctime: Timestamp,
@@ -61,7 +62,7 @@ impl Marks {
     }
 }
 
-pub(super) struct Batch {
+pub(crate) struct Batch {
     pub standing: Standing,
     /// What reads see from when it is accepted until it is committed.
     pub data: Extents,
@@ -71,7 +72,7 @@ pub(super) struct Batch {
     pub mends: bool,
     pub size_at_least: u64,
     /// Its write is right only within this.
-    pub tenure: Option<super::Tenure>,
+    pub tenure: Option<Tenure>,
     pub was_past_its_grant: bool,
     pub marks: Marks,
     /// Its blocks that the store does not have yet, in ascending order.
@@ -88,7 +89,7 @@ pub(super) struct Batch {
 
 /// Whether a batch's writers have been answered. Only a file's first batch can be unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     /// They have returned, so the batch must be committed.
     Accepted,
     /// They wait for the commit, and fail if the store refuses it.
@@ -98,7 +99,7 @@ pub(super) enum Standing {
 }
 
 /// A block is named after the hold under which it is sent. Until then it has only its number.
-pub(super) struct Upload {
+pub(crate) struct Upload {
     /// How many of its numbers have been given out. None is given twice, since it may have been discarded.
     names: u64,
     pub number: u64,
@@ -107,7 +108,7 @@ pub(super) struct Upload {
 }
 
 #[derive(Clone)]
-pub(super) enum Payload {
+pub(crate) enum Payload {
     Pieces(Vec<Bytes>),
     Copy(Original),
 }
@@ -118,7 +119,7 @@ impl Upload {
     }
 }
 
-pub(super) enum Waiter {
+pub(crate) enum Waiter {
     /// Fails with the batch. For an append, `offset` counts from where the batch lands.
     Write {
         ticket: Ticket,
@@ -307,7 +308,7 @@ impl Batch {
 }
 
 /// The first of the numbers that the block may be stored under.
-pub(super) fn first_number(block: BlockId) -> u64 {
+pub(crate) fn first_number(block: BlockId) -> u64 {
     block.number - block.number.saturating_sub(1) % BLOCK_NAMES
 }
 
