@@ -131,9 +131,9 @@ pub async fn run(Args { verb, target, output }: Args) -> Result<()> {
     }
     let outcome = match &verb {
         Verb::Create { setting, ownership } => {
-            create(&dialer, &client, (&volume.name, setting), ownership, &output).await
+            create(&dialer, &client, &volume.name, setting, ownership, &output).await
         }
-        Verb::Set(setting) => set(&dialer, &client, (&volume, setting), &output).await,
+        Verb::Set(setting) => set(&dialer, &client, &volume, setting, &output).await,
         _ => remove(&client, &volume, &output).await,
     };
     outcome.and(client.shutdown().await.map_err(Into::into))
@@ -167,7 +167,8 @@ pub fn client_of(dialer: &Dialer, changes: bool) -> Result<Client> {
 async fn create(
     dialer: &Dialer,
     client: &Client,
-    (name, setting): (&Name, &Setting),
+    name: &Name,
+    setting: &Setting,
     ownership: &Ownership,
     output: &Output,
 ) -> Result<()> {
@@ -200,7 +201,8 @@ async fn create(
 async fn set(
     dialer: &Dialer,
     client: &Client,
-    (volume, setting): (&Chosen, &Setting),
+    volume: &Chosen,
+    setting: &Setting,
     output: &Output,
 ) -> Result<()> {
     let id = volume.id()?;

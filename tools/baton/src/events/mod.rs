@@ -182,7 +182,7 @@ pub async fn run(mut args: Args) -> Result<()> {
                 output::time(reader.whole_since())
             );
         }
-        show(&args, (name, path), &mut reader, file.as_mut()).await
+        show(&args, name, path, &mut reader, file.as_mut()).await
     };
     let shown = shown.await;
     if shown.is_ok() {
@@ -201,7 +201,8 @@ fn nanos(time: Duration) -> i64 {
 
 async fn show(
     args: &Args,
-    (volume, path): (&Name, &[Name]),
+    volume: &Name,
+    path: &[Name],
     reader: &mut Reader,
     mut file: Option<&mut CursorFile>,
 ) -> Result<()> {

@@ -123,7 +123,7 @@ impl Job {
             let detail = format!("its link count is {nlink}, and should be {links}");
             let is_whole = self.from.is_empty() && !is_damaged;
             let changed = if is_whole { Problem::AT_ONE_MOMENT } else { changed };
-            found.report(Fault::LinkCount, (home, changed), detail);
+            found.report(Fault::LinkCount, home, changed, detail);
         }
         if let Some(Inode { ino, kind, .. }) = directory {
             // They live exactly as long as it does, as if it had a name for each.
@@ -140,7 +140,7 @@ impl Job {
 }
 
 impl Findings {
-    fn report(&mut self, fault: Fault, (id, changed): (Id, Timestamp), detail: String) {
+    fn report(&mut self, fault: Fault, id: Id, changed: Timestamp, detail: String) {
         self.problems.push(Problem { changed, ..Problem::about(fault, id, detail) });
     }
 
@@ -151,7 +151,7 @@ impl Findings {
         self.usages.add(id, inode);
         if id.is_directory() != (inode.kind == Kind::Directory) {
             let detail = format!("its id is not that of a {:?}", inode.kind);
-            self.report(Fault::Mismatch, (id, Timestamp(0)), detail);
+            self.report(Fault::Mismatch, id, Timestamp(0), detail);
         }
     }
 
@@ -188,7 +188,7 @@ impl Findings {
             _ => match crate::walk::extents(client, id).await {
                 Ok((inode, extents)) => {
                     if let Some(flaw) = flaw_in_layout(&inode, &extents) {
-                        self.report(Fault::BadLayout, (id, inode.ctime), flaw);
+                        self.report(Fault::BadLayout, id, inode.ctime, flaw);
                     }
                     extents
                 }

@@ -28,6 +28,13 @@ pub struct Copier {
     memory: Semaphore,
 }
 
+/// A file that is being copied, with the attributes that it had when it was listed.
+#[derive(Clone, Copy)]
+pub struct Original<'a> {
+    pub data: &'a Arc<dyn Data>,
+    pub attrs: &'a Attrs,
+}
+
 struct Piece {
     offset: u64,
     len: usize,
@@ -50,16 +57,16 @@ impl Copier {
     }
 
     /// Copies the data that it lacks.
-    pub async fn fill(&self, (source, attrs): (&Arc<dyn Data>, &Attrs), copy: &File) -> Result<()> {
+    pub async fn fill(&self, original: Original<'_>, copy: &File) -> Result<()> {
         let mut offset = 0;
         if copy.attr().await?.value.size > 0 {
-            offset = self.equal_up_to((source, attrs), copy).await?;
+            offset = self.equal_up_to(original, copy).await?;
             copy.setattr(AttrChange { size: Some(offset), ..AttrChange::default() }).await?;
         }
         let mut pieces = Vec::new();
         loop {
-            offset = self.have_the_store_copy((source, attrs), offset, copy).await?;
-            let Some((piece, data, room)) = self.next_piece((source, attrs), offset).await? else {
+            offset = self.have_the_store_copy(original, offset, copy).await?;
+            let Some((piece, data, room)) = self.next_piece(original, offset).await? else {
                 break;
             };
             copy.write(piece.offset, data).await?;
@@ -77,12 +84,12 @@ impl Copier {
     /// Goes on for as long as the store can, and returns how far it has come.
     async fn have_the_store_copy(
         &self,
-        (source, attrs): (&Arc<dyn Data>, &Attrs),
+        original: Original<'_>,
         mut offset: u64,
         copy: &File,
     ) -> Result<u64> {
-        while offset < attrs.len() {
-            let (source, version) = (source.clone(), attrs.version);
+        while offset < original.attrs.len() {
+            let (source, version) = (original.data.clone(), original.attrs.version);
             let Some(excerpt) = blocking(move || source.next_excerpt(offset, version)).await?
             else {
                 break;
@@ -102,14 +109,14 @@ impl Copier {
 
     async fn next_piece(
         &self,
-        (source, attrs): (&Arc<dyn Data>, &Attrs),
+        original: Original<'_>,
         offset: u64,
     ) -> Result<Option<(Piece, Bytes, SemaphorePermit<'_>)>> {
-        if offset >= attrs.len() {
+        if offset >= original.attrs.len() {
             return Ok(None);
         }
-        let room = self.room(attrs.len() - offset).await?;
-        let (source, version) = (source.clone(), attrs.version);
+        let room = self.room(original.attrs.len() - offset).await?;
+        let (source, version) = (original.data.clone(), original.attrs.version);
         let describe = |(offset, data): (u64, Bytes)| {
             (Piece { offset, len: data.len(), hash: blake3::hash(&data) }, data)
         };
@@ -147,17 +154,17 @@ impl Copier {
     }
 
     /// Compares every byte of two files of one size.
-    pub async fn is_equal(&self, source: (&Arc<dyn Data>, &Attrs), copy: Id) -> Result<bool> {
+    pub async fn is_equal(&self, original: Original<'_>, copy: Id) -> Result<bool> {
         let copy = self.client.open(copy, Access::Read);
-        Ok(self.equal_up_to(source, &copy).await? == source.1.len())
+        Ok(self.equal_up_to(original, &copy).await? == original.attrs.len())
     }
 
     /// Where the first piece or hole begins that the copy has not.
-    async fn equal_up_to(&self, source: (&Arc<dyn Data>, &Attrs), copy: &File) -> Result<u64> {
+    async fn equal_up_to(&self, original: Original<'_>, copy: &File) -> Result<u64> {
         let mut offset = 0;
         loop {
-            let piece = self.next_piece(source, offset).await?.map(|(piece, ..)| piece);
-            let hole_ends = piece.as_ref().map_or(source.1.len(), |it| it.offset);
+            let piece = self.next_piece(original, offset).await?.map(|(piece, ..)| piece);
+            let hole_ends = piece.as_ref().map_or(original.attrs.len(), |it| it.offset);
             while offset < hole_ends {
                 offset = match copy.seek_data(offset).await {
                     Err(baton_client::Error::NoData) => hole_ends,

@@ -41,6 +41,13 @@ pub struct Part {
     pub is_new: bool,
 }
 
+/// The name that a copy is to get, and what that was seen to lead to.
+#[derive(Clone, Copy)]
+pub struct Destination<'a> {
+    pub name: &'a Name,
+    pub old: Option<Entry>,
+}
+
 /// Somebody keeps the lock on a part.
 #[derive(Debug)]
 pub struct Busy;
@@ -74,7 +81,8 @@ impl Staging {
     /// Makes the file's part, or takes over the one that an earlier import has left.
     pub async fn part(
         &self,
-        (source, dir): (&Arc<dyn Directory>, Id),
+        source: &Arc<dyn Directory>,
+        dir: Id,
         real_name: &[u8],
         new: NewInode,
     ) -> Result<Part> {
@@ -130,8 +138,9 @@ impl Staging {
     pub async fn publish(
         &self,
         dir: Id,
-        (private, copy): (&Name, Entry),
-        (name, old): (&Name, Option<Entry>),
+        private: &Name,
+        copy: Entry,
+        Destination { name, old }: Destination<'_>,
     ) -> Result<(), Error> {
         let is_as_seen = |now: &[Option<Entry>]| {
             leads_to(copy.id)(now)?;

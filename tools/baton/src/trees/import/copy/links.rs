@@ -36,7 +36,7 @@ impl Import {
             _ => *turn = Turn::Unasked,
         }
         let new = NewInode { kind: Kind::File, xattrs: Default::default(), ..top.attrs.at_birth() };
-        let lock = match self.staging.part((&top.source, top.copy.id), NAME_OF_NO_FILE, new).await {
+        let lock = match self.staging.part(&top.source, top.copy.id, NAME_OF_NO_FILE, new).await {
             Err(error) if error.is::<Busy>() => {
                 *turn = Turn::Refused;
                 bail!(BUSY)

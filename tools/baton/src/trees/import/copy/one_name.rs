@@ -7,9 +7,9 @@ use baton_protocol::{Entry, Error as Refusal, Kind, Name};
 
 use super::{Dir, Import};
 use crate::trees::faults::stops_everything;
-use crate::trees::import::large::Copier;
+use crate::trees::import::large::{Copier, Original};
 use crate::trees::import::source::{Item, blocking};
-use crate::trees::import::staging::spare_name;
+use crate::trees::import::staging::{Destination, spare_name};
 use crate::trees::place::remove_exactly;
 
 const DIFFERS: &str = "a file that differs from it is there already, or one that cannot be read; --replace replaces such files";
@@ -74,7 +74,8 @@ impl Import {
         if item.attrs.len() == 0 {
             return Ok(true);
         }
-        self.copier.is_equal((&Copier::open(&dir.source, item).await?, &item.attrs), copy.id).await
+        let data = &Copier::open(&dir.source, item).await?;
+        self.copier.is_equal(Original { data, attrs: &item.attrs }, copy.id).await
     }
 
     /// The copy that an earlier import has made under another name of the file.
@@ -107,7 +108,7 @@ impl Import {
             Some(_) => {
                 let spare = spare_name();
                 let make = Box::pin(self.make_whole(dir, item, earlier, &spare));
-                self.publish(dir, (&spare, make), (&item.name, old)).await?
+                self.publish(dir, &spare, make, Destination { name: &item.name, old }).await?
             }
             None => self.make_whole(dir, item, earlier, &item.name).await?,
         };
@@ -142,14 +143,14 @@ impl Import {
     async fn publish(
         &self,
         dir: &Dir,
-        (spare, make): (&Name, impl Future<Output = Result<Entry>>),
-        (name, old): (&Name, Option<Entry>),
+        spare: &Name,
+        make: impl Future<Output = Result<Entry>>,
+        to @ Destination { old, .. }: Destination<'_>,
     ) -> Result<Entry> {
         let id = dir.copy.id;
         let attempt = async {
             let copy = make.await?;
-            let rename =
-                || async { Ok(self.staging.publish(id, (spare, copy), (name, old)).await?) };
+            let rename = || async { Ok(self.staging.publish(id, spare, copy, to).await?) };
             match old {
                 Some(_) => self.confinement.change(&dir.trail, rename).await?,
                 None => rename().await?,
@@ -171,11 +172,11 @@ impl Import {
     async fn copy_large(&self, dir: &Dir, item: &Item, old: Option<Entry>) -> Result<Entry> {
         let _room = self.slack.take(old.map_or(0, |_| item.attrs.len())).await?;
         let (source, id) = (Copier::open(&dir.source, item).await?, dir.copy.id);
-        let part = self
-            .staging
-            .part((&dir.source, id), item.name.as_bytes(), item.attrs.at_birth())
-            .await?;
-        if let Err(error) = self.copier.fill((&source, &item.attrs), &part.file).await {
+        let part =
+            self.staging.part(&dir.source, id, item.name.as_bytes(), item.attrs.at_birth()).await?;
+        if let Err(error) =
+            self.copier.fill(Original { data: &source, attrs: &item.attrs }, &part.file).await
+        {
             // The name still has a file, and the volume's users need the room.
             if old.is_some() && error.downcast_ref() == Some(&Error::Refused(Refusal::OverQuota)) {
                 remove_exactly(&self.client, (id, &part.name), part.entry.id).await?;
@@ -187,13 +188,14 @@ impl Import {
         }
         let spare = spare_name();
         let complete = Box::pin(async {
-            self.staging.publish(id, (&part.name, part.entry), (&spare, None)).await?;
+            let to = Destination { name: &spare, old: None };
+            self.staging.publish(id, &part.name, part.entry, to).await?;
             let inode = part.file.attr().await?.value;
             // If the import dies with the right to write a file, that file is recorded as doubtful.
             drop(part.file);
             self.copier.give_attrs(part.entry.id, &inode, &item.attrs).await.map(|()| part.entry)
         });
-        self.publish(dir, (&spare, complete), (&item.name, old)).await?;
+        self.publish(dir, &spare, complete, Destination { name: &item.name, old }).await?;
         self.counts.lock().files += 1;
         Ok(part.entry)
     }
