@@ -41,6 +41,7 @@ def parser() -> argparse.ArgumentParser:
     it.add_argument("--vector", type=int, default=400, help="the most buffers in one writev")
     it.add_argument("--squashed", action="store_true", help="give the mounts a root-squashed credential, and run the clients as a user")
     it.add_argument("--wrong-clocks", action="store_true", help="give each node a clock that is wrong, and jumps")
+    it.add_argument("--striped", action="store_true", help="make many of the directories with stripes")
     it.add_argument("--signals", action="store_true", help="send each client a handled signal several times a second")
     it.add_argument("--full-logs", action="store_true", help="let no node write a line of its log")
     it.add_argument("--no-moves", action="store_true")

@@ -23,6 +23,8 @@ KEEPER_FAULTS = (
 NAMED_FAULTS = (
     "replace-mount stop-mount abort-mount detach-mount narrow-server shun-server strand-server refuse-store besiege-cluster".split()
 )
+# It gives up after two. To outlast this excuses nothing.
+WATCHDOG_SECONDS = 10
 
 
 @dataclasses.dataclass
@@ -179,7 +181,10 @@ class Faults:
                 cluster.end(name)
             event["clean"] = action in ("stop", "detach") and cluster.children[name].wait() == 0
             if blow.kind == "mount":
-                event["forced"] = event.get("forced") or action == "abort" or any(map(is_watchdog, blow.watchdogs))
+                # An `umount -f` that comes before the watchdog's word leaves files in doubt (W1302). Only `abort` is meant to.
+                event["forced"], deadline = action == "abort", now() + WATCHDOG_SECONDS
+                while not event["forced"] and any(map(is_watchdog, blow.watchdogs)) and now() < deadline:
+                    time.sleep(0.005)
                 cluster.unmount(name)
         if action == "spoil" and (keepers := [it for it in blow.names if it.startswith("keeper")]):
             event["disk"] = spoil(blow.rng, cluster.ring(blow.rng.choice(keepers)))

@@ -12,6 +12,9 @@ from black_box.record import Events, Record, now
 from black_box.recorder import Client
 from black_box.shared import HOT, Shared
 
+# Two of the directories that the loads share, and most of those that they make. Few get stripes below a striped one.
+STRIPED = "d0,d1,race,tangle,sticky,stamped.*,browsed.*,crowd.*,home.*,job.*,a*"
+
 
 class Run:
     def __init__(self, cluster: Cluster, events: Events) -> None:
@@ -34,6 +37,8 @@ class Run:
         )
 
     def go(self) -> None:
+        if self.args.striped:
+            self.cluster.must(BATON, "stripe", "/", "--names", STRIPED)
         self.spawn(Worker(0, prepare))
         self.wait(60)
         for worker in workers(self.args.loads, len(self.cluster.mounts)):
@@ -45,6 +50,8 @@ class Run:
     def storm(self) -> None:
         deadline = now() + self.args.seconds
         others = [self.thread(self.watch)] + [self.thread(self.moves, lane) for lane in range(2) if not self.args.no_moves]
+        if self.args.striped:
+            others.append(self.thread(self.watch_stripes))
         for lane in [self.thread(self.faults.lane, lane, deadline) for lane in range(self.args.lanes)]:
             lane.join(self.args.seconds + 200)
         time.sleep(max(3, deadline - now()))
@@ -104,6 +111,18 @@ class Run:
                     if not self.cluster.alive(name):
                         dead.add(name)
                         self.events.add("died", key=name)
+
+    def watch_stripes(self) -> None:
+        """The servers deal stripes out by themselves, so a run could pass without having tried that."""
+        most = 0
+        while not self.shared.stop.value:
+            for path in ("/t/d0", "/t/d1"):
+                if not (ran := self.cluster.sh(BATON, "where", path, "--json", seconds=5)).returncode:
+                    self.events.add("stripes", key=path, servers=(servers := json.loads(ran.stdout).get("stripes", [])))
+                    most = max(most, len(set(servers)))
+            time.sleep(3)
+        if most < 2:
+            self.events.add("trouble", text="no directory had its stripes on several servers")
 
     def spawn(self, worker: Worker) -> None:
         name = worker.name
