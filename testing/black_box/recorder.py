@@ -161,7 +161,7 @@ class Client:
         self.log.write(json.dumps(record) + "\n")
 
     def note(self, op: str, **fields: Any) -> None:
-        self.log.write(json.dumps(dict(who=self.name, op=op, m=self.mount, t0=now(), t1=now(), **fields)) + "\n")
+        self.log.write(json.dumps({"who": self.name, "op": op, "m": self.mount, "t0": now(), "t1": now(), **fields}) + "\n")
 
     def steps(self, pause: float) -> Iterator[int]:
         """Now and then it rests for longer than a lease, since idle clients have bugs of their own."""

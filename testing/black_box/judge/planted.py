@@ -168,7 +168,20 @@ def delays() -> list[Planted]:
 
 def failures() -> list[Planted]:
     evicted, refused = fault(600, 0.2, "evict", "mount-0"), r("story", 600.1, 1, how="flock", rule="D37 locks", err="EIO")
+    killed, held, made = fault(700, 1, "kill", "mount-0"), r("held", 699.9, took=5), r("create", 703, key="new", err="EIO")
+    del held["since"]
     return [
+        # The holder of an exclusive lock outlives its mount, and has not closed the file.
+        Planted(None, killed, held, made),
+        Planted(None, killed, held, dict(made, op="get", how="read-rw")),
+        *(Planted("D17 no failure", killed, dict(held, **other), made) for other in (dict(m=1), dict(t1=702.5), dict(t0=701.5))),
+        Planted("D17 no failure", killed, held, dict(made, m=2)),
+        Planted("D17 no failure", killed, held, dict(made, err="ENOSPC")),
+        *(
+            Planted("D17 no failure", killed, held, dict(made, op=op, how=how))
+            for op, how in (("get", "read"), ("sync", "fsync"), ("draft", "stat"))
+        ),
+        Planted("D17 no failure", killed, held, dict(r("visit", 702), ok=True), made),
         Planted("D17 no failure", r("sync", 30, how="fsync", err="EIO")),
         Planted("D61 sound", dict(r("died", 5), key="server-0")),
         # The holder of a lost lock opens a file on another mount.

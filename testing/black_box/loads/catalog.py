@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from black_box.loads.attributes import dater, fidget, giver, linker, meddler
 from black_box.loads.directories import browser, dweller, stamper
-from black_box.loads.growing import follower, glimpser, grower, seeker, tailer
+from black_box.loads.growing import follower, glimpser, grower, heir, seeker, tailer
 from black_box.loads.locks import BYTE_GUARD, GUARDS, guard, locker, passer, slayer
 from black_box.loads.logs import appender, grafter
 from black_box.loads.mappings import filler, overtaker, sharer
@@ -74,6 +74,7 @@ def named_loads(mounts: int) -> dict[str, list[Worker]]:
         meddle=on_each(mounts, meddler),
         claim=on_each(mounts, claimer),
         date=on_each(mounts, dater),
+        inherit=on_each(mounts, heir),
         convert=[Worker(m, locker, "flock", True) for m in everyone],
         seek=[Worker(m, seeker, slot) for m in everyone for slot in range(mounts * 2)],
         bytes=[Worker(m, guard, *BYTE_GUARD) for m in everyone],

@@ -1,6 +1,6 @@
 """Files that one mount lengthens. Each byte is a function of its place, so that any read can be checked."""
 
-import errno, os
+import errno, itertools, os, time
 from collections.abc import Sequence
 
 from black_box.linux import PAGE, kernels_size
@@ -106,3 +106,43 @@ def glimpser(client: Client, slot: int) -> None:
                 seen = size
             if "err" in op or file.life != client.shared.life[client.mount]:
                 generation = -2
+
+
+def heir(client: Client) -> None:
+    """Nobody looks at its file, so a mount that dies nearly always loses some of it. It then asks the next mount for that file in every way."""
+    rng, shared = client.rng, client.shared
+    for generation in client.steps(0.05):
+        path, size = f"t/d{generation % HOT}/grow.alone.{client.mount}.{generation}", 0
+        file, is_synced = File(client, client.mount, path), rng.random() < 0.3
+        with client.op("create", file, key=path) as op:
+            os.fsync(file.create("wo"))
+        for _ in itertools.islice(client.steps(0.02), 200) if "err" not in op else ():
+            with client.op("put", file, key=path, val=size + 80, how="wo") as op:
+                file.write("wo", size, noise(path, size, 80))
+                size += 80
+            # Some files are mostly whole, and must not be refused then.
+            if "err" in op or is_synced and not client.sync(file, "fsync", key=path, val=size):
+                break
+        is_whole, life, deadline = size == 0 or client.sync(file, "fsync", key=path, val=size), file.life, now() + 10
+        file.close()
+        while not is_whole and life == shared.life[client.mount] and now() < deadline and not shared.stop.value:
+            time.sleep(0.05)
+        if size and life != shared.life[client.mount]:
+            time.sleep(0.3)  # The judge takes no answer until a moment after the mount has started.
+            ask_for(client, path)
+
+
+def ask_for(client: Client, path: str) -> None:
+    for how in client.rng.sample(ways := [*EXACT, *LAZY, *MAPPED, "fstat", "fsync", "link"], len(ways)):
+        file = File(client, client.mount, path)
+        if how == "fsync":
+            with client.op("sync", file, key=path, how=how):
+                os.fsync(file.fd("wo"))
+        elif how == "link":
+            with client.op("draft", file, key=path, how=how):
+                os.link(file.path, file.path + ".link")
+        elif how == "fstat":
+            client.look(file, how, path, True)
+        else:
+            follow(client, file, path, how, 0, True)
+        file.close()

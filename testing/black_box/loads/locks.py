@@ -150,7 +150,8 @@ def passer(client: Client) -> None:
                     op["wrong"] = f"it was {'refused' if free else 'granted'} {when} on mount {holder.mount}"
             return op
 
-        op = op if "err" in op else ask(False, "while it was held")
+        is_taken = "err" not in op
+        op = ask(False, "while it was held") if is_taken else op
         if "err" not in op and "wrong" not in op:
             with client.op("draft", holder, key=key, how=way) as op:
                 if way == "unlock":
@@ -161,3 +162,5 @@ def passer(client: Client) -> None:
                 ask(kind == "fcntl" or way in ("unlock", "close"), f"after a {way}")
         rival.close()
         holder.close()
+        if is_taken:
+            client.note("held", key=key, m=holder.mount, t0=began)
