@@ -11,7 +11,7 @@ CONCEDED = {
     "W4": "the offset after an append was wrong beside another mount's",
     "W9": "getcwd lagged behind a move that had given up waiting for its mount",
     "W22": "Linux answered for a frozen mount",
-    "W1302": "a file whose pages were in use was called incomplete, after an `umount -f` that did not wait for the watchdog, or below level 18",
+    "W1302": "a file whose pages were in use was called incomplete, after `abort-mount` or below level 18",
 }
 
 

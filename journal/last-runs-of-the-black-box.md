@@ -1,0 +1,36 @@
+# The last runs of the black box
+
+## P1980 was four gaps in the check, and no bug of the product
+Both rounds of `edges` had failed with `EIO` from the load `stamp`, "as it made or renamed something" just after a mount had been killed. Their histories were gone.
+The same two seeds, 35198 and 35199, failed again on `78ff799d`, but by one error each, and neither was of `stamp`. A seed fixes the faults and not the races.
+So we aimed at the symptom: the loads of `edges` that change names, `kill-mount` alone, and three times the pace. The first such run (35101, at the usual pace) showed nothing. The second (35201) showed all that follows.
+
+| What failed | Why | Promised in docs/semantics.md | The mend |
+|---|---|---|---|
+| `stamp`'s "mkdir", "create" or "rename" | One record held the change and the sync after it, which is a `syncfs` one time in five. Once the sync had its own record, 16 of those failed and no change did, but for the next row. `claim` hid a `syncfs` too, which failed 35 times | A `syncfs` fails until the dead mount's loss is acknowledged | The recorder. The sync is now held to the bound for syncs, and must fail if a write is known to be lost |
+| 131 changes of every load on one mount, within 0.8 s | `handover` held an exclusive lock there when it was killed, and then waited 2.1 s in a call on another mount. The new mount's log named that process | A lost exclusive lock stops everybody's changes until its holder closes the file | The load records how long it held each lock. The judge excuses `EIO` of a change on that mount, from the death until the close or an acknowledgement |
+| `handover`'s rival, on a mount that no fault had touched | One process plays two machines. It had just lost its lock on one mount, and opened the file with `O_RDWR` on another | A lost lock stops its holder on every mount of its kernel, and such an `open` counts as a change | The judge excuses `EIO` of that `open` alone, and only if the holder's mount was lost meanwhile |
+| `meddle`'s `link` | Its file was incomplete. The judge knew that refusal only from the load `link` | Such a file cannot be linked | The judge excuses the `link` and not the `unlink` after it, and condemns a link of a file that lacks a write |
+
+We first took the third for a bug of the shard, since the mount logs "this client expired" for it though it has not. That text is shared by every refusal for a lost lock or write.
+We take the 418 errors of the earlier run for the second row, which alone gives so many, but cannot show that.
+
+The second row is the blunt fence that was chosen for lost locks. A render node ends it by `kill_lock_holders`, which the black box does not use, and `scripts/check-healing` does.
+
+For the third row we could have had the rival open its file before the lock is taken, and excused nothing. But then no run would open a file that another mount has locked.
+
+## Inherited losses
+The check deletes no records of losses, and starts a killed mount on the same machine. But its rule that nothing may vouch for a lost write seldom had anything to judge: nothing at all in 14 kills of seed 35201.
+The audit can prove a loss only of a growing file or a log, and their followers force each write out at once. The new load `inherit` has no followers. With it 15 faults gave that rule 41 calls.
+
+## W1302
+The check used to unmount a dead mount at once, by force, and conceded W1302 whenever that had beaten the watchdog. It now waits for the watchdog to end, and concedes only after `abort-mount` and without keepers.
+A watchdog that outlasts ten seconds excuses nothing.
+
+## Stripes
+With `--striped`, two of the four shared directories and most that the loads make have stripes. No command moves one stripe, so the run relies on the servers to deal them out, and asks `baton where` every three seconds.
+In seed 40393 the stripes were on two or three servers in 49 of 62 looks.
+
+## The split
+The 2,500 lines of `scripts/check-black-box` are now `testing/black_box`. The loads and the rules were moved by a script, and the cluster and the faults by hand. Each client keeps its name, and so its dice.
+Before and after, the judge printed the same bytes for five kept histories, two of which fail, with and without `--strict`, and judged the same 118 planted histories rightly.
