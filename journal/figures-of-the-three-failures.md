@@ -2,7 +2,7 @@
 
 This was a page of the manual. Each figure is of the commit that it names, and [performance.md](../docs/performance.md) has the current ones.
 
-    scripts/scale-failures        # every variant below, on both stores
+    journal/scripts/scale-failures        # every variant below, on both stores
 
 Real servers and sockets, with library clients that loop without rest. Four servers, the clients and RADOS (three daemons) share one
 32-core virtual machine that ran nothing else. **One run of each**, of 12 s (8 s for `fanout`), at `b072958`. Expect tens of percent between
@@ -79,7 +79,7 @@ then: one for each read. A healthy revocation is 3,000 messages out and 3,000 in
 The machine's host was crowded during the directory's runs.
 
 ### For ten minutes
-    scripts/long-storm 600 --rest-ms 200 [--fault kill-exporter]
+    journal/scripts/long-storm 600 --rest-ms 200 [--fault kill-exporter]
 
 One run of each, at `7afaa07`, on a directory store, after a minute without moves. **Writers rest 200 ms after each sync**, so this is 29,000 operations a second
 and not the 66,000 above. The two ran side by side on a 32-core machine that ran nothing else: the plain one on 20 cores and a disk (6 GB), and the one that kills

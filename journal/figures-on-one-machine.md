@@ -122,7 +122,7 @@ disks when it returns, which the local disk does not promise for even one. Most 
 
 ## Against the baseline
 
-    BASELINE=path/to/baton/built/at/baseline scripts/figures night
+    BASELINE=path/to/baton/built/at/baseline journal/scripts/figures night
 
 | The same night, in turn | `baseline` | `f45390b` |
 |---|---|---|
@@ -147,7 +147,7 @@ rate: p50 105 ms and p99 3,080 ms through mounts (`scripts/bench night`), and 33
 
 ## A slowdown since cb54441
 
-    BASELINE=path/to/baton/built/at/cb54441 scripts/figures night
+    BASELINE=path/to/baton/built/at/cb54441 journal/scripts/figures night
 
 Half an hour after the last table, on another such machine, where everything was slower.
 

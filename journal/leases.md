@@ -38,7 +38,7 @@ So the revocation is sent and not waited for: the link's order and the lease bou
 holders or fewer the change waits up to 50 ms, which keeps the times exact between a few workstations.
 
 ## How long they are
-`scripts/lease-lengths`, three runs, on a machine at a load of 25 to 60. Three thousand clients each read a cached file five times a second.
+`journal/scripts/lease-lengths`, three runs, on a machine at a load of 25 to 60. Three thousand clients each read a cached file five times a second.
 
 | Read lease | Messages a second | Servers' cores | A writer's wait, 1% of readers deaf (s) | Longest `fsync` when the server is killed (s) |
 |---|---|---|---|---|

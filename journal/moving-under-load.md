@@ -33,7 +33,7 @@ In a long storm the four servers went from 0.8 GB to 2.2. We guessed at links, a
 showed no leak: 0.24 GB were in use when 2.0 were resident. What grew was the *size* of the directories' pages, and past 84 KiB mimalloc gives each thread 4 MiB for each
 size of buffer. A server on a directory store has some sixty threads, and whichever is free reads a page.
 
-`scripts/long-storm 300 --rest-ms 400`, one run of each, at loads of 70 to 180. The first made 12,400 operations a second; the others ran side by side and made 9,500.
+`journal/scripts/long-storm 300 --rest-ms 400`, one run of each, at loads of 70 to 180. The first made 12,400 operations a second; the others ran side by side and made 9,500.
 
 | MB in use / resident, after minutes of moves | 0 | 2 | 4 | 5 |
 |---|---|---|---|---|

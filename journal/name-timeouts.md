@@ -28,7 +28,7 @@ mount, which answers from its own cache; no server hears of it.
 `eaac9ff` on an idle machine of 32 cores, built twice: with `NAME_TIMEOUT` at 2 s, so that the lease decides as it used to, and at
 0.25 s. Three rounds in turn, on the directory store. A third build, at 0.1 s, did not fit in the time.
 
-    scripts/walks
+    journal/scripts/walks
     scripts/bench night --tasks-per-second 3 --seconds 15
 
 | | As long as the lease | 0.25 s |

@@ -8,7 +8,7 @@ to the earlier `cb54441`, for a reason that we have not found. This is what was 
 ## The profile
 
     BATON_LOG=baton_mount=trace scripts/bench --on rados --keep-logs LOGS night --tasks-per-second 3 --seconds 30
-    scripts/night-profile LOGS
+    journal/scripts/night-profile LOGS
 
 One run at `ffea25e` on a quiet machine, with a median wait of 61 ms:
 

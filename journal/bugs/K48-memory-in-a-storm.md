@@ -1,7 +1,7 @@
 # K48: a server's memory grew in a storm of moves
 
 ## How it showed
-We ran `scripts/long-storm` with 1,200 clients that rest for a second, 240 or 360 moves a minute and `--cache 16MiB`, on three busy cores. Four servers went from 0.5 GB to 2.0 in 25 minutes, and were still growing.
+We ran `journal/scripts/long-storm` with 1,200 clients that rest for a second, 240 or 360 moves a minute and `--cache 16MiB`, on three busy cores. Four servers went from 0.5 GB to 2.0 in 25 minutes, and were still growing.
 
 ## Cause
 It is no leak. A build that counted its allocations had 16 to 29 MB in use in each server from the fourth minute to the thirteenth, while 400 to 520 were resident. Two thirds of the resident pages held only zeros.
