@@ -23,7 +23,8 @@ fn main() {
 
         let answers = || loads.iter().map(Load::answers).sum::<u64>();
         let (before, began) = (answers(), Instant::now());
-        let renewals = Load::renewals(&polite, if links > 1000 { 50 } else { 300 });
+        let count = if links > 1000 { 50 } else { 300 };
+        let renewals = Load::renewals(&polite, count, || began.elapsed());
         let rate = (answers() - before) as f64 / began.elapsed().as_secs_f64();
         let server = cluster.status().servers.remove(0);
         let (busy, memory) = (server.shards[0].busy, server.memory_bytes >> 20);

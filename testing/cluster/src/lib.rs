@@ -272,6 +272,15 @@ impl Cluster {
         line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
     }
 
+    /// What all its threads have used, to a hundredth of a second.
+    pub fn processor_time(&self, process: &str) -> Duration {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid(process))).unwrap();
+        let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+        Duration::from_millis(
+            10 * user_and_system.map(|it| it.parse::<u64>().unwrap()).sum::<u64>(),
+        )
+    }
+
     pub fn log(&self, process: &str) -> String {
         fs::read_to_string(self.dir.join(format!("log/{process}.log"))).unwrap_or_default()
     }

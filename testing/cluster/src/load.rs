@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_net::Link;
 use baton_protocol::message::{Request, ToClient, ToShard};
@@ -106,20 +106,20 @@ impl<'a> Load<'a> {
         }
     }
 
-    /// How long shard 0 takes over each of a polite client's renewals, one every 10 ms. The
-    /// shortest comes first.
-    pub fn renewals(clients: &Clients, count: u64) -> Vec<Duration> {
+    /// How long shard 0 takes by that clock over each of a polite client's renewals, one every
+    /// 10 ms. The shortest comes first.
+    pub fn renewals(clients: &Clients, count: u64, clock: impl Fn() -> Duration) -> Vec<Duration> {
         let (sender, mut receiver) = Load::new(clients).link();
         let mut times = Vec::new();
         for nonce in 0..count {
-            let began = Instant::now();
+            let began = clock();
             sender.send(&ToShard::Renew { nonce });
             clients.run(async {
                 while !matches!(receiver.recv().await.expect("cut off"), ToClient::Renewed { .. }) {
                 }
                 Ok(())
             });
-            times.push(began.elapsed());
+            times.push(clock() - began);
             std::thread::sleep(Duration::from_millis(10));
         }
         times.sort();
