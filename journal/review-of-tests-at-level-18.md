@@ -12,7 +12,7 @@ The verdicts are **as strict**, **looser by decision**, where the product's rule
 | The simulator's stalled importer | Its 10% were taken of a rate before the stall, which the renewals of new clients had inflated. They are now taken of a rate after it, so a flood that lasts raises its own measure, and redirects are counted apart | Tightened to what was measured: 20% between the two rates, and 30 redirects a second for each client. A run with no stall would be the true measure |
 | `loss_of_the_old_process_cannot_be_listed_or_accepted` | It asks `baton losses` again until that lists the file, which hides P1962 | Mended: it asks once, and P1962 has a case |
 | L60's story | It had been expected to fail, and now passes with keepers and wire 20. That left the rest of L60 without a test | Mended: the old form runs with wire 19 |
-| H92's two cases | Their bound went from 2 s to 28 s, and their load from 12 s to 9 s. The read lease went from 2 s to 120 s, so any wait for a timer still shows, and they may no longer fail. But a stall of seconds that no timer ends now passes, and only the case with punches was seen to fail without the fix | Open |
+| H92's two cases | Their bound went from 2 s to 28 s, and their load from 12 s to 9 s. The read lease went from 2 s to 120 s, so any wait for a timer still shows, and they may no longer fail. But a stall of seconds that no timer ends now passes, and only the case with punches was seen to fail without the fix | [Two more cases](cases-that-decide.md#two-tests-that-were-timed) have the old bound, by a clock that leaves out waits for a processor |
 | The black box's concession of W1302 | It is rarer, since a plain kill concedes nothing. But after an `umount -f` that beats the watchdog it covers more files than before, and the check itself makes that unmount. It could wait for the watchdog, and concede only after `abort-mount` | Open. It concedes only errors |
 | The simulator's audit of levels | It knows the new edits and tables, but not the steps `Event` and `SetAttr`, or a striped id. So it would not notice those below level 18 | Open. By reading, each is gated |
 

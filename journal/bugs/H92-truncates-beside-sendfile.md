@@ -68,3 +68,4 @@ What showed the circles was a long read lease. The timers that end them follow f
 | A read lease of 60 s, under which a loan lasts half a second | 16.8 s | 2.15 and 2.22 s |
 
 The two cases used to fail at a wait of 2 s, which a busy machine also causes. They now have a read lease of 120 s, and fail at a wait of 28 s, which is just short of the shortest such timer. The one with punches failed in two runs of four before, and both passed in all of thirty after.
+[Two more](../cases-that-decide.md#two-tests-that-were-timed) have the default leases and the bound of 2 s again.

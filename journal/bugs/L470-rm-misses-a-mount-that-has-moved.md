@@ -17,4 +17,4 @@ Asking the servers beforehand whether each inner mount's old path still exists w
 
 **Turned down.** Reading the table after the path alone misses a rename deeper in the tree. Looking up the inner mount's old name can make Linux detach it. Refusing whenever there is an inner mount refuses trees that have none.
 
-**Tests.** Those of L470 in `testing/cases/commands/paths.py`, where `rm_is_repeated_after_its_lookup_has_detached_a_mount` is expected to fail.
+**Tests.** Those of L470 in `testing/cases/commands/paths.py`, where `rm_is_repeated_after_its_lookup_has_detached_a_mount` checks the second run against the manual.

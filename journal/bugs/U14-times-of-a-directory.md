@@ -34,7 +34,7 @@ We thought of marking the answer instead, as for a file whose links are changing
 The case is `directory_shows_old_times_behind_a_rename_that_the_store_has_stopped`.
 
 ## What is left
-U14 also names mappings that lag behind unsynced writes, which this does not touch. `mapping_lags_behind_a_write_that_has_returned` looks for that, and is allowed to fail. It has not shown it yet, in 2,000 writes a run.
+U14 also names mappings that lag behind unsynced writes, which this does not touch. A case looked for that, and never showed it, in 2,000 writes a run. The manual allows that lag, so `mapping_lags_behind_a_busy_writers_sync` now checks that it ends at a sync.
 
 ## Tests
 The cases in `names/times.py`, and the stories `a_directorys_sync_waits_for_whoever_may_show_its_old_times` and `a_rename_between_shards_hides_no_name_while_it_waits_for_a_reader_of_times`.

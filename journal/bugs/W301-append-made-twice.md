@@ -27,4 +27,4 @@ Together they were worse than W301, so we went back. Appends by io_uring and lib
 If another thread protects or unmaps a buffer during the call, Linux stops short, and the file has more than the call returns. Only the attempt above ends that.
 
 ## Tests
-The cases of W301 in `appends/results`, of which `append_whose_buffer_goes_away_adds_more_than_it_returns` is expected to fail. `appends/held_up` has those of W461 and P462. H463 and H464 have none, since only a clock shows them.
+The cases of W301 in `appends/results`, of which `append_whose_buffer_goes_away_adds_less_than_it_returns` checks what is left against the manual. `appends/held_up` has those of W461 and P462. H463 and H464 have none, since only a clock shows them.

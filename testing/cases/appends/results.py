@@ -2,8 +2,8 @@
 import ctypes, mmap, os, signal, struct, time
 from harness import background, case, child, error_of, get, libc, put, threads_of
 from helpers.constants import IN_MEMORY, PAGE
-from helpers.files import address_of
-from helpers.mounts import behind_a_frozen_mount
+from helpers.files import address_of, cached_pages
+from helpers.mounts import behind_a_frozen_mount, with_late_notices
 from helpers.processes import has_ended, wait_until, wait_until_held_up
 from helpers.rings import RWF_NOAPPEND, ring_write
 
@@ -33,19 +33,35 @@ def append_of_a_changing_buffer_is_made_twice(c):
             return f"ten appends by {name} returned {written} bytes in all, but the file has {size}"
 
 
-@case("--servers", "1", bug="W301", fails="sometimes")
-def append_whose_buffer_goes_away_adds_more_than_it_returns(c):
-    """Its second half is protected while the first piece waits for the server."""
-    put(c.b + "/log", b"")
-    fd, buffer, counts = os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), mmap.mmap(-1, 4 * MIB), []
+def appends_of_which_one_loses_its_buffer(c, name, *later):
+    """The first one's second half is protected while its first piece waits for the server. Returns their counts, and the file."""
+    put(c.b + name, b"")
+    fd, buffer, counts = os.open(c.a + name, os.O_WRONLY | os.O_APPEND), mmap.mmap(-1, 4 * MIB), []
     c.signal("server-0", signal.SIGSTOP)
-    append = background(lambda: counts.append(os.write(fd, buffer)))
-    time.sleep(0.5)
+    append = background(lambda: counts.extend(os.write(fd, it) for it in (buffer, *later)))
+    # The buffer has no pages until it is read, and only the mount reads ahead of the first piece.
+    wait_until(lambda: cached_pages(buffer) == len(buffer) // PAGE)
     assert libc.mprotect(ctypes.c_void_p(address_of(buffer) + 2 * MIB), ctypes.c_size_t(PAGE), 0) == 0
     c.signal("server-0", signal.SIGCONT)
     append.join(), os.fsync(fd)
-    if [size := os.stat(c.b + "/log").st_size] != counts:
-        return f"an append returned {counts}, and added {size} bytes"
+    return counts, get(c.b + name)
+
+
+@case("--servers", "1", bug="W301")
+def append_whose_buffer_goes_away_adds_less_than_it_returns(c):
+    """docs/limits.md lets the file gain more of the buffer than that."""
+    [count], log = appends_of_which_one_loses_its_buffer(c, "/log")
+    if not 2 * MIB == count <= len(log) <= 4 * MIB or any(log):
+        return f"an append returned {count}, and added {len(log)} bytes, or wrong ones"
+
+
+@case("--servers", "1", bug="L2140", promise="B16", fails="always")
+def append_after_one_whose_buffer_went_away_is_lost(c):
+    """It must come before the mount has learnt that the first has ended, so the mount's threads for that are held."""
+    for n in range(10):
+        counts, log = with_late_notices(c, 2, appends_of_which_one_loses_its_buffer, c, f"/{n}", b"next")
+        if log.lstrip(b"\0") != b"next":
+            return f"two appends returned {counts} and were synced, and left {len(log)} bytes that end in {log[-4:]}"
 
 
 def appends_until_one_fails(c, name, error, make_room=lambda: None, buffers=(b"a" * 7 * MIB,)):

@@ -152,11 +152,14 @@ def read_only_bind_mount_is_moved_into_the_tree(c):
     return removal_after_a_move(c, ["-o", "bind,ro", c.a + "/current/cache"], "/trash/v1", "/trash")
 
 
-@case("--servers", "1", bug="L470", fails="sometimes")
+@case("--servers", "1", bug="L470")
 def rm_is_repeated_after_its_lookup_has_detached_a_mount(c):
-    assert not removal_after_a_move(c, ["-t", "tmpfs", "none"], "/trash/v1", "/trash")
-    command(c, "rm", c.a + "/trash")
-    return lost(c.b + "/trash/v1/cache/frame")
+    """The first refuses. By then the path leads every program to the shared files, so the second removes them, as docs/limits.md says."""
+    if symptom := removal_after_a_move(c, ["-t", "tmpfs", "none"], "/trash/v1", "/trash") or lost(c.a + "/trash/v1/cache/frame"):
+        return symptom
+    status, words = command(c, "rm", c.a + "/trash")
+    if status or os.path.exists(c.b + "/trash"):
+        return f"a second rm has ended with {status}, or left the tree: {words}"
 
 
 @case("--servers", "1", bug="P841", promise="N44")

@@ -6,7 +6,7 @@ from helpers.lab import wait_for
 PROMISE = "N57"
 
 
-@case(bug="P605", fails="sometimes")
+@case(bug="P605", fails="always")
 def directory_renamed_under_a_pin_stays_on_its_old_server(c):
     def has_moved():
         put(c.a + "/assets/v2/f", b"x")

@@ -83,6 +83,12 @@ def address_of(pages):
     return ctypes.addressof(ctypes.c_char.from_buffer(pages))
 
 
+def cached_pages(pages):
+    flags = ctypes.create_string_buffer(len(pages) // PAGE)
+    assert libc.mincore(ctypes.c_void_p(address_of(pages)), ctypes.c_size_t(len(pages)), flags) == 0
+    return sum(flag & 1 for flag in flags.raw)
+
+
 def send(fd, size=PAGE):
     copy = os.memfd_create("copy")
     try:

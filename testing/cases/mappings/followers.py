@@ -16,8 +16,9 @@ def rounds(most):
     return itertools.takewhile(lambda _: time.time() < deadline, range(1, most))
 
 
-@case(bug="U14", fails="sometimes")
-def mapping_lags_behind_a_write_that_has_returned(c):
+@case(bug="U14")
+def mapping_lags_behind_a_busy_writers_sync(c):
+    """It may lag behind the writes in between."""
     put(c.a + "/f", bytes(PAGE))
     pages, writer = mmap.mmap(os.open(c.b + "/f", os.O_RDONLY), PAGE, prot=mmap.PROT_READ), os.open(c.a + "/f", os.O_WRONLY)
 
@@ -28,8 +29,10 @@ def mapping_lags_behind_a_write_that_has_returned(c):
     child(keep_looking)
     for number in rounds(2000):
         os.pwrite(writer, number.to_bytes(2, "big"), 0)
-        if (seen := int.from_bytes(pages[:2], "big")) != number:
-            return f"write {number} had returned, and another mount's mapping showed write {seen}"
+        if number % 4 == 0:
+            os.fsync(writer)
+        if not number - number % 4 <= (seen := int.from_bytes(pages[:2], "big")) <= number:
+            return f"write {number} had returned, every fourth was synced, and another mount's mapping showed write {seen}"
 
 
 @case(bug="K37", promise="D1", busy=True, fails="sometimes")

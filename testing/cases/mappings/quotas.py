@@ -7,7 +7,7 @@ PROMISE = "N29"
 MIB = 1 << 20
 
 
-@case("--servers", "1", "--mounts", "1", bug="U31", fails="sometimes")
+@case("--servers", "1", "--mounts", "1", bug="U31", fails="always")
 def stores_into_a_mapping_pass_a_quota(c):
     def fill():
         os.ftruncate(fd := os.open(c.a + "/show/sparse", os.O_RDWR | os.O_CREAT), 128 * MIB)

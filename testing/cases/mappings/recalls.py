@@ -1,9 +1,10 @@
 """What it costs others that a mount has, or could have, stores in a mapping."""
 import ctypes, mmap, os, random, select, signal, time
 from harness import background, busy_core, case, child, demote, error_of, get, libc, put, timed
-from helpers.constants import PAGE
+from helpers.constants import IN_MEMORY, PAGE
 from helpers.files import mapped, send
 from helpers.processes import is_stopped, wait_until
+from helpers.stalls import StallClock
 from helpers.stores import commits, within
 
 PROMISE = "D15"
@@ -55,23 +56,27 @@ def write_beside_a_truncate_that_gets_no_processor(c):
 
 # A circle of waits ends after a quarter of a read lease at the soonest, which no busy machine can be taken for.
 THREE_PATIENT_MOUNTS = ("--mounts", "3", "--read-lease", "120s", "--write-lease", "1200s")
+PUNCHES_AND_WRITES = (lambda fd, null, at: libc.fallocate(fd, 3, ctypes.c_long(at), ctypes.c_long(512)),
+                      lambda fd, null, at: os.pwrite(fd, b"y" * 512, at))
 
 
-@case(*THREE_PATIENT_MOUNTS, bug="H92")
-def truncates_beside_sendfile_on_three_mounts(c, *other_calls):
+def truncates_beside_sendfile(c, other_calls, seconds, bound, clock=None):
+    """Three mounts make these calls for so many seconds, and none may reach the bound by that clock, or else by the wall's."""
+    now, settled = (clock.now, clock.settled) if clock else (time.time, time.time)
+
     def repeat(mount, call):
         fd, null = os.open(f"{c.dir}/mnt/{mount}/f", os.O_RDWR), os.open("/dev/null", os.O_WRONLY)
         while time.time() < end:
-            began = time.time()
+            began = now()
             if error := error_of(call, fd, null, random.randrange(150) * 512):
                 os.write(tell, f"failed with {error}\n".encode())
-            elif time.time() - began >= 28:
-                os.write(tell, b"waited for a timer to end a circle of waits\n")
+            elif now() - began >= bound and (took := settled() - began) >= bound:
+                os.write(tell, f"stood still for {took:.1f} s\n".encode())
             time.sleep(random.random() * 0.03)
 
     put(c.a + "/f", b"x" * 80_000)
     calls = [lambda fd, null, at: os.ftruncate(fd, at), lambda fd, null, at: os.sendfile(null, fd, at, 512), *other_calls]
-    (heard, tell), end = os.pipe(), time.time() + 9
+    (heard, tell), end = os.pipe(), time.time() + seconds
     workers = [child(repeat, mount, call) for mount in range(3) for call in calls]
     os.close(tell)
     if symptom := open(heard).readline():
@@ -80,9 +85,24 @@ def truncates_beside_sendfile_on_three_mounts(c, *other_calls):
 
 
 @case(*THREE_PATIENT_MOUNTS, bug="H92")
+def truncates_beside_sendfile_on_three_mounts(c):
+    return truncates_beside_sendfile(c, (), seconds=9, bound=28)
+
+
+@case(*THREE_PATIENT_MOUNTS, bug="H92")
 def punches_and_truncates_beside_sendfile_on_three_mounts(c):
-    punch = lambda fd, null, at: libc.fallocate(fd, 3, ctypes.c_long(at), ctypes.c_long(512))
-    return truncates_beside_sendfile_on_three_mounts(c, punch, lambda fd, null, at: os.pwrite(fd, b"y" * 512, at))
+    return truncates_beside_sendfile(c, PUNCHES_AND_WRITES, seconds=9, bound=28)
+
+
+# These have the default leases, and also notice a shorter stall that no timer ends. No disk can delay their store.
+@case("--mounts", "3", *IN_MEMORY, small="256M", bug="H92")
+def truncates_beside_sendfile_stand_still(c):
+    return truncates_beside_sendfile(c, (), seconds=12, bound=2, clock=StallClock(c))
+
+
+@case("--mounts", "3", *IN_MEMORY, small="256M", bug="H92")
+def punches_and_truncates_beside_sendfile_stand_still(c):
+    return truncates_beside_sendfile(c, PUNCHES_AND_WRITES, seconds=12, bound=2, clock=StallClock(c))
 
 
 @case(bug="H24")
@@ -212,7 +232,7 @@ def mount_that_has_only_loaded_from_a_mapping_expires(c):
         return f"a mount that had written and locked nothing was frozen, and its next write gave {error}"
 
 
-@case("--store", "{small}/store", small="200M", bug="H25", promise="D31", fails="sometimes")
+@case("--store", "{small}/store", small="200M", bug="H25", promise="D31", fails="always")
 def sendfile_beside_such_a_descriptor_on_a_full_store(c):
     wait, go = os.pipe()
 
@@ -222,12 +242,15 @@ def sendfile_beside_such_a_descriptor_on_a_full_store(c):
             c.fill(), time.sleep(0.02)
 
     child(keep_full)
-    put(c.b + "/f", b"0" * PAGE)
-    reader, _ = os.open(c.a + "/f", os.O_RDONLY), os.open(c.a + "/f", os.O_RDWR)
+    # The store may have a little room for a moment, so there are several tries.
+    for n in range(10):
+        put(f"{c.b}/{n}", b"0" * PAGE), os.open(f"{c.a}/{n}", os.O_RDWR)
+    readers = [os.open(f"{c.a}/{n}", os.O_RDONLY) for n in range(10)]
     os.write(go, b"!")
     # The change that meets the refusal of the log waits, if its server has accepted it.
     while not within(5, os.chmod, c.b, random.choice([0o755, 0o775])):
         within(5, os.mkdir, f"{c.b}/{random.random()}"), time.sleep(0.01)
-    time.sleep(3)
-    if error := error_of(os.sendfile, os.pipe()[1], reader, 0, PAGE):
-        return f"while the store refused the logs, a sendfile from a read-only descriptor gave {error}"
+    for reader in readers:
+        time.sleep(3)
+        if error := error_of(os.sendfile, os.pipe()[1], reader, 0, PAGE):
+            return f"while the store refused the logs, a sendfile from a read-only descriptor gave {error}"

@@ -7,7 +7,7 @@ from helpers.processes import wait_until
 PROMISE = "none"
 
 
-@case("--servers", "1", *SHORT_LEASE, bug="H224", promise="D22", fails="sometimes")
+@case("--servers", "1", *SHORT_LEASE, bug="H224", promise="D22", fails="always")
 def mapping_whose_stores_were_all_synced_gets_sigbus(c):
     put(c.a + "/f", bytes(PAGE))
     page = mmap.mmap(os.open(c.a + "/f", os.O_RDWR), PAGE)
@@ -19,7 +19,7 @@ def mapping_whose_stores_were_all_synced_gets_sigbus(c):
         return "after an expiry, a mapping that had lost no store could not be read"
 
 
-@case("--servers", "1", *SHORT_LEASE, bug="H207", fails="sometimes")
+@case("--servers", "1", *SHORT_LEASE, bug="H207", fails="always")
 def one_removed_file_in_doubt_has_every_read_ask(c):
     put(c.b + "/frame", bytes(PAGE)), put(c.b + "/removed", bytes(PAGE))
     removed = os.open(c.a + "/removed", os.O_RDONLY)

@@ -133,9 +133,9 @@ def healthy_mount_inherits_the_loss_of_another_containers(c):
     assert not succeeds("cat shot/log")
 
 
-@case(*SHORT_LEASE, bug="W1005", fails="sometimes")
+@case(*SHORT_LEASE, bug="W1005", fails="always")
 def many_lost_tiles_are_not_mended_one_by_one(c):
-    """The shard is told exactly of only a few writes. The mount may store them all before it is killed."""
+    """The shard is told exactly of only a few writes. A mount that has stored most of them before it is killed gets another try."""
     put(c.a + "/image", FRAME)
 
     def paint():
@@ -143,10 +143,11 @@ def many_lost_tiles_are_not_mended_one_by_one(c):
         [os.pwrite(fd, b"t" * 100, at) for at in range(0, 100_000, 5000)]
         return fd
 
-    paint(), crash(c)
-    if error := error_of(os.fsync, paint()):
-        assert not error_of(os.fsync, written(c.a + "/image", FRAME, 0)), "writing all of it does not mend it either"
-        return f"twenty lost tiles have been written again, and fsync gives {error}"
+    for _ in range(5):
+        paint(), crash(c)
+        if error := error_of(os.fsync, paint()):
+            assert not error_of(os.fsync, written(c.a + "/image", FRAME, 0)), "writing all of it does not mend it either"
+            return f"twenty lost tiles have been written again, and fsync gives {error}"
 
 
 @case("--write-lease", "600s", bug="H1003", promise="D15")

@@ -212,7 +212,7 @@ def path_that_climbs_from_a_link_names_another_directory(c):
         return f"`baton where` answered for another directory than Linux reaches by that path: {said.stdout + said.stderr}"
 
 
-@case("--servers", "1", "--mounts", "1", bug="W108", fails="sometimes")
+@case("--servers", "1", "--mounts", "1", bug="W108", fails="always")
 def remount_without_a_helper_succeeds_and_changes_nothing(c):
     if run("mount", "--internal-only", "-o", "remount,credential=/absent", c.a) == 0:
         return "a remount with a credential that does not exist succeeded"

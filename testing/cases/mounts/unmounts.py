@@ -1,6 +1,7 @@
 """Unmounts, mostly of a mount that has lost a write."""
 import contextlib, os, random, signal, subprocess
 from harness import BATON, MNT_DETACH, background, case, demote, get, libc, put, threads_of, timed
+from helpers.constants import SHORT_LEASE
 from helpers.processes import is_stopped, wait_until
 from mounts.mending import lose_appends
 
@@ -28,13 +29,17 @@ def detached_mount_with_a_loss_never_ends(c):
         return "a mount with a loss was detached, and its process did not end"
 
 
-@case(*LEASE, bug="K40", fails="sometimes")
+@case(*SHORT_LEASE, bug="K40", fails="always")
 def umount_succeeds_before_the_mount_knows_of_its_loss(c):
-    """The write may be stored before the mount is frozen."""
+    """The close sends the write off, to a server that never reads it."""
+    def freeze(pid):
+        os.kill(pid, signal.SIGSTOP)
+        assert wait_until(lambda: is_stopped(pid))
+
     put(c.a + "/f", b"")
-    os.write(fd := os.open(c.a + "/f", os.O_WRONLY), b"A"), os.close(fd)
-    c.signal("mount-0", signal.SIGSTOP)
-    assert wait_until(lambda: is_stopped(c.pid("mount-0")))
+    server, fd = c.pid("server-0"), os.open(c.a + "/f", os.O_WRONLY)
+    os.write(fd, b"A"), freeze(server), os.close(fd)
+    freeze(c.pid("mount-0")), os.kill(server, signal.SIGKILL)
     left, results = get(c.b + "/f"), []
     unmount = background(lambda: results.append(libc.umount2(c.a.encode(), 0)))
     wait_until(lambda: results or f" {c.a} ".encode() not in get("/proc/self/mounts"))

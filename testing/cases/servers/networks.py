@@ -107,7 +107,7 @@ def large_packets_lost_between_the_only_two_servers(c):
     return move_without_large_packets(c, Lab(c).with_real_packets("server-0", "server-1"), 30)
 
 
-@case(*ALONE, bug="H54", fails="sometimes")
+@case(*ALONE, bug="H54", fails="always")
 def merged_packets_lost_between_the_only_two_servers(c):
     """Small segments do not help, since the filter sees many of them as one."""
     return move_without_large_packets(c, Lab(c), 12)

@@ -2,7 +2,7 @@
 import glob, os, signal, time
 from harness import busy_core, case, child, demote, error_of, get, libc, put, run, threads_of
 from helpers.constants import IN_MEMORY
-from helpers.lab import ALONE, Lab, PATIENCE, append_and_sync, ask, at_home, create, outcome, restart_with, wait_for
+from helpers.lab import ALONE, Lab, append_and_sync, ask, at_home, create, outcome, restart_with, wait_for
 from helpers.stores import make_read_only
 
 PROMISE = "D75"
@@ -19,24 +19,26 @@ def server_cut_from_one_store_daemon(c):
         return f"one server cannot reach one daemon of a healthy Ceph, and fsync {wrong}"
 
 
-def move_to_a_server_that_takes_no_new_connections(c, servers, seconds):
-    lab = Lab(c).up(servers)
+@case(*ALONE, bug="H9")
+def server_takes_no_new_connections(c):
+    lab = Lab(c).up(3)
     os.mkdir(c.a + "/d")
     fd = create(c.a + "/d/f")
     lab.drop(f"ip daddr {lab.address('server-1')} ip saddr != 10.0.0.1 tcp flags & (syn | ack) == syn")
     lab.ask("move", "/d", "--to", "server-1")
-    if wrong := outcome(append_and_sync, fd, seconds=seconds):
-        return f"a directory was moved to the one server of {servers} that takes no new connections, and fsync {wrong}"
+    if wrong := outcome(append_and_sync, fd):
+        return f"a directory was moved to the one server of 3 that takes no new connections, and fsync {wrong}"
 
 
-@case(*ALONE, bug="H9")
-def server_takes_no_new_connections(c):
-    return move_to_a_server_that_takes_no_new_connections(c, 3, PATIENCE)
-
-
-@case(*ALONE, bug="H9", fails="sometimes")
+@case(*ALONE, bug="H9", fails="always")
 def one_of_two_servers_takes_no_new_connections(c):
-    return move_to_a_server_that_takes_no_new_connections(c, 2, 8)
+    """The move comes first, since it would need a new connection too. With a third server the create takes 3 s."""
+    lab = Lab(c).up(2)
+    lab.mkdir("/d", "server-1")
+    lab.drop(f"ip daddr {lab.address('server-1')} ip saddr != 10.0.0.1 tcp flags & (syn | ack) == syn")
+    lab.mount(1)
+    if wrong := outcome(create, c.b + "/d/f", seconds=20):
+        return f"one of two servers takes no new connections, and a new mount's create there {wrong}"
 
 
 @case(*ALONE, bug="H51")
@@ -160,7 +162,7 @@ def second_spin_on_one_server(c):
         return f"a server's shard spins for the second time, and fsync {wrong}"
 
 
-@case("--mounts", "0", bug="H9", promise="B10", busy=True, fails="sometimes")
+@case("--mounts", "0", bug="H9", promise="B10", busy=True, fails="always")
 def successor_that_spins_in_its_replay(c):
     restart_with(c, SPIN, SPIN_ONCE_THERE_IS=c.dir + "/spin")
     assert wait_for(lambda: at_home(ask(c.dir, "status")) == 3, 30), "a shard is not at home"

@@ -95,7 +95,7 @@ def offset_after_an_append_that_began_before_its_mount_had_heard(c):
         return f"an append that ended at 300 left the offset at {offset}"
 
 
-@case(bug="W4", promise="N91", fails="sometimes")
+@case(bug="W4", promise="N91", fails="always")
 def offset_after_such_an_append_by_a_traced_thread(c):
     def append():
         PTRACE_SEIZE, thread, (is_traced, says) = 0x4206, threading.get_native_id(), os.pipe()

@@ -3,6 +3,7 @@ import fcntl, os, signal, struct, termios, threading, time
 from harness import case, error_of, put, timed
 from helpers.constants import SHORT_LEASE
 from helpers.files import size_without_sync
+from helpers.processes import wait_until
 
 PROMISE = "B4"
 LONG_LEASE = ("--write-lease", "60s")
@@ -50,9 +51,13 @@ def size_that_linux_has_shown_unasked_goes_back_in_a_pause(c):
     return goes_back(c, UNASKED, pause)
 
 
-@case(*SHORT_LEASE, bug="U6", fails="sometimes")
+@case(*SHORT_LEASE, bug="U6", fails="always")
 def size_that_linux_has_shown_unasked_goes_back_when_its_writer_dies(c):
-    return goes_back(c, UNASKED, lambda: c.signal("mount-0", signal.SIGKILL))
+    """A mount that has stored its writes before it is killed gets another try."""
+    for _ in range(5):
+        if symptom := goes_back(c, UNASKED, lambda: c.signal("mount-0", signal.SIGKILL)):
+            return symptom
+        assert wait_until(lambda: not c.is_running("mount-0")) and c.baton("up", c.dir) == 0
 
 
 def size_of_kept_writes(c):

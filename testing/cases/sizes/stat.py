@@ -147,7 +147,7 @@ def size_is_invented_behind_a_truncate_that_waits_for_a_fetch(c):
         return f"7 s after an outage, a truncate and a read of one mount were still waiting for each other, or the read had failed: {failures}"
 
 
-@case("--servers", "1", bug="K62", promise="D16", fails="sometimes")
+@case("--servers", "1", bug="K62", promise="D16", fails="always")
 def lseek_waits_behind_a_write_of_its_own_mount(c):
     """A frozen mount has the right to buffer. The write may wait a write lease for that, but a call that only looks may not."""
     put(c.b + "/f", b"o" * PAGE)

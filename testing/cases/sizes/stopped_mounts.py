@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import background, case, child, error_of, get, libc, put
 from helpers.constants import MNT_FORCE, PAGE, SHORT_LEASE
 from helpers.containers import Container
+from helpers.files import cached_pages
 from helpers.processes import is_stopped, wait_until
 
 PROMISE = "N89"
@@ -49,19 +50,18 @@ def mapping_on_a_mount_that_is_frozen_with_its_deputy(c):
     return read_on_a_frozen_mount(c, lambda fd: (lambda pages=mmap.mmap(fd, PAGE, prot=mmap.PROT_READ): pages[:]), True)
 
 
-@case(*SHORT_LEASE, bug="W22", promise="D40", fails="sometimes")
-def mapping_on_a_mount_whose_deputy_cannot_run(c):
+def look_while_the_deputy_cannot_run(c, name):
     """A tracer stands for the pause of their container, since no signal ends its stop."""
     PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
-    put(c.b + "/f", b"o" * PAGE)
-    pages = mmap.mmap(os.open(c.a + "/f", os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
+    put(c.b + name, b"o" * PAGE)
+    pages = mmap.mmap(os.open(c.a + name, os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
     mount, (wait, go), (is_paused, says) = c.pid("mount-0"), os.pipe(), os.pipe()
     deputies = lambda: subprocess.run(["pgrep", "-P", str(mount), "-x", "fuse-deputy"], capture_output=True).stdout.split()
     assert wait_until(deputies)
     deputy = int(deputies()[0])
 
     def pause():
-        os.kill(mount, signal.SIGSTOP)
+        os.kill(mount, signal.SIGSTOP), wait_until(lambda: is_stopped(mount))
         os.write(says, bytes([not any(libc.ptrace(it, deputy, None, None) for it in (PTRACE_SEIZE, PTRACE_INTERRUPT))]))
         os.read(wait, 1), time.sleep(3), os.kill(mount, signal.SIGCONT)
 
@@ -69,11 +69,17 @@ def mapping_on_a_mount_whose_deputy_cannot_run(c):
     assert pages[:1] == b"o"
     pauser = child(pause)
     assert os.read(is_paused, 1) == b"\1", "the deputy cannot be traced"
-    os.write(writer := os.open(c.b + "/f", os.O_WRONLY), b"n" * PAGE), os.fsync(writer)
+    os.write(writer := os.open(c.b + name, os.O_WRONLY), b"n" * PAGE), os.fsync(writer)
     os.write(go, b"x")
     seen = pages[:1]
     os.waitpid(pauser, 0)
-    if seen != b"n":
+    return seen
+
+
+@case(*SHORT_LEASE, bug="W22", promise="D40", fails="always")
+def mapping_on_a_mount_whose_deputy_cannot_run(c):
+    """The page may be dropped just before the pause, so there are several tries."""
+    if any(look_while_the_deputy_cannot_run(c, f"/{n}") != b"n" for n in range(5)):
         return "after another mount's fsync had returned, a mapping on a paused mount showed the bytes that it had replaced"
 
 
@@ -231,12 +237,6 @@ def reads_that_waited_for_a_frozen_mount_are_wrong(c):
         if wrong:
             return ", ".join(sorted(wrong))
         time.sleep(2)
-
-
-def cached_pages(pages):
-    flags = ctypes.create_string_buffer(len(pages) // PAGE)
-    assert libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(pages)), ctypes.c_size_t(len(pages)), flags) == 0
-    return sum(flag & 1 for flag in flags.raw)
 
 
 @case("--read-lease", "8s", "--write-lease", "120s", bug="W22", promise="D40")

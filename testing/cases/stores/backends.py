@@ -36,7 +36,7 @@ def df_after_a_pool_has_been_renamed(c):
         return "df has no figures for a pool that has been renamed"
 
 
-@case(*NO_CLUSTER, small="128M", bug="U35", promise="D63", fails="sometimes")
+@case(*NO_CLUSTER, small="128M", bug="U35", promise="D63", fails="always")
 def folder_of_pages_is_as_large_as_ext4_allows(c):
     """A limit on the size of folders stands for that of their index, and links for ten million heads."""
     image, disk = c.small + "/image", c.small + "/disk"

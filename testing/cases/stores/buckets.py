@@ -157,7 +157,7 @@ def use_up_a_quota_of_objects(c, url, quota, told):
             return f"with {len(Bucket.objects)} objects of {quota}, a removal gave {error}"
 
 
-@case("--servers", "1", "--mounts", "0", bug="H117", fails="sometimes")
+@case("--servers", "1", "--mounts", "0", bug="H117", fails="always")
 def files_use_up_a_quota_of_objects_that_the_bucket_does_not_show(c):
     """As that of a radosgw user."""
     url, apply, quota = bucket(c), Bucket.apply, 150

@@ -250,7 +250,7 @@ def block_on_a_thin_link(c):
     return write_over_a_thin_link(c, "3mbit", 4 << 20, 60)
 
 
-@case("--servers", "1", "--mounts", "1", "--mount-options", "keyless", bug="H114", fails="sometimes")
+@case("--servers", "1", "--mounts", "1", "--mount-options", "keyless", bug="H114", fails="always")
 def block_on_a_very_thin_link(c):
     """It would take 17 s."""
     return write_over_a_thin_link(c, "48kbit", 100_000, 35)
