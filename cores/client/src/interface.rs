@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Entry, Id, Inode, Leases, Name, NextBatch, SessionId, ShardId};
+use baton_protocol::{Entry, Id, Inode, Leases, Name, NextBatch, Seq, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -35,6 +35,27 @@ pub struct Config {
 pub struct LinkId {
     pub shard: ShardId,
     pub number: u32,
+}
+
+/// A shard's question, whose answer must go back by the same link with the same nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inquiry {
+    pub link: LinkId,
+    pub nonce: u64,
+}
+
+/// One opening of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OpenFile {
+    pub id: Id,
+    pub handle: Handle,
+}
+
+/// A request, as it has gone out by one link.
+#[derive(Clone, Copy)]
+pub(crate) struct Sent {
+    pub link: LinkId,
+    pub seq: Seq,
 }
 
 /// How a block that is being uploaded stands towards its file's next commit.

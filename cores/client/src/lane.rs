@@ -160,7 +160,8 @@ impl Lane {
                 _ = self.queues[size.class()].remove(&(place, seq))
             }
             Some((size, Stage::Sent)) => {
-                self.sent -= 1;
+                self.sent =
+                    self.sent.checked_sub(1).expect("each request that has left is counted");
                 self.sent_catch_ups -= usize::from(size.is_catch_up);
                 self.sent_releases -= usize::from(size.is_release);
                 self.sent_bytes -= size.bulk_bytes;

@@ -9,11 +9,12 @@ use baton_protocol::permission::Permit;
 use baton_protocol::{Id, Op, Region, Seq, ShardId, Tick, Watermark};
 
 use crate::error::StoreRefusal;
+use crate::interface::Sent;
 use crate::lane::{Lane, Size};
 use crate::links::Links;
 use crate::route::SubtreeMap;
 use crate::turn::Turn;
-use crate::{Handle, LinkId, Stale, Ticket};
+use crate::{Handle, LinkId, OpenFile, Stale, Ticket};
 
 /// With each so many unanswered requests, those that have yet to leave are looked at less often.
 const CROWD: usize = 4096;
@@ -147,7 +148,7 @@ pub(crate) struct Requests {
     /// How many unanswered changes see to each capability.
     handled: BTreeMap<Cap, u32>,
     /// The permit of each handle that has one. It goes with every request about its file.
-    permits: BTreeMap<(Id, Handle), Permit>,
+    permits: BTreeMap<OpenFile, Permit>,
     /// The requests that rest because the store refuses their shard, by target.
     stranded: BTreeSet<(Id, Seq)>,
     last: Seq,
@@ -214,15 +215,15 @@ impl Requests {
         self.pending.get_mut(&seq).expect("it has just been added").last_moment = last_moment;
     }
 
-    pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
+    pub fn keep_permit(&mut self, open: OpenFile, permit: Permit) {
         self.permits.insert(open, permit);
     }
 
-    pub fn drop_permit(&mut self, open: (Id, Handle)) {
+    pub fn drop_permit(&mut self, open: OpenFile) {
         self.permits.remove(&open);
     }
 
-    pub fn permit_of(&self, open: (Id, Handle)) -> Option<Permit> {
+    pub fn permit_of(&self, open: OpenFile) -> Option<Permit> {
         self.permits.get(&open).copied()
     }
 
@@ -334,7 +335,8 @@ impl Requests {
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
             let age = if pending.is_withdrawn(turn.now) { Request::WITHDRAWN } else { age };
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
-            let handles = (op.target(), Handle(0))..=(op.target(), Handle(u64::MAX));
+            let open = |handle| OpenFile { id: op.target(), handle: Handle(handle) };
+            let handles = open(0)..=open(u64::MAX);
             let permit = self.permits.range(handles).next().map(|(_, permit)| *permit);
             let has_locks = turn.write_lease.has_locks();
             let request = Request { seq, answered_below, age, handled, permit, has_locks, op };
@@ -407,8 +409,9 @@ impl Requests {
         &mut self,
         turn: &mut Turn,
         links: &mut Links,
-        (by, seq): (LinkId, Seq),
-        (subtree, owner): (Id, ShardId),
+        Sent { link: by, seq }: Sent,
+        subtree: Id,
+        owner: ShardId,
     ) {
         let pending = self.pending.get_mut(&seq);
         let Some(pending) = pending.filter(|pending| pending.lane == Some(by.shard)) else {
@@ -448,7 +451,7 @@ impl Requests {
     /// The shard would not make the change so late. While the client is in doubt, the change is
     /// still sent now and then, because its answer may be what ends the doubt. A heavy flush is
     /// not, or on a thin link its copies would keep every renewal late.
-    pub fn overdue(&mut self, turn: &mut Turn, links: &mut Links, (by, seq): (LinkId, Seq)) {
+    pub fn overdue(&mut self, turn: &mut Turn, links: &mut Links, Sent { link: by, seq }: Sent) {
         let Some(pending) = self.pending.get_mut(&seq).filter(|it| it.lane == Some(by.shard))
         else {
             return;
@@ -470,7 +473,7 @@ impl Requests {
         &mut self,
         turn: &mut Turn,
         links: &mut Links,
-        (by, seq): (LinkId, Seq),
+        Sent { link: by, seq }: Sent,
     ) -> Option<&mut Pending> {
         let pending = self.pending.get_mut(&seq).filter(|it| it.lane == Some(by.shard))?;
         pending.first_sent?;
@@ -549,7 +552,7 @@ impl Requests {
 
     /// The only shard that has had the change has dropped it, and will accept it no more. If it has done
     /// so already, it shows no holder of a lock the older state, so there is nothing to wait for.
-    pub fn stop_waiting_for_orphan(&mut self, (by, seq): (LinkId, Seq)) {
+    pub fn stop_waiting_for_orphan(&mut self, Sent { link: by, seq }: Sent) {
         if self.pending.get(&seq).is_some_and(|it| it.went_only_by(by)) {
             self.orphans.remove(&seq);
         }

@@ -8,7 +8,7 @@ use baton_protocol::{BlockId, Id, ShardId, Tick};
 use bytes::Bytes;
 
 use crate::write_lease::{NEVER, WriteLease};
-use crate::{Answer, Config, Error, LinkId, Stale, Stats, Ticket};
+use crate::{Answer, Config, Error, Inquiry, LinkId, Stale, Stats, Ticket};
 
 #[derive(Debug)]
 pub enum Effect {
@@ -26,11 +26,11 @@ pub enum Effect {
         went_through: bool,
     },
     /// Have the upper cache ask before it next shows the file's bytes. Then tell `warned`.
-    Warn(Id, (LinkId, u64)),
+    Warn(Id, Inquiry),
     /// The store has refused writes to the file, so no flush will tell its other holders of them.
     Refused(Id),
     /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.
-    CatchUp(Id, Option<(LinkId, u64)>),
+    CatchUp(Id, Option<Inquiry>),
     /// Have the upper cache drop the file's pages and write their stores back, and tell `pages_returned`.
     TakePagesBack(Id),
     /// Store the concatenated pieces as one block, and tell `uploaded`. A block that the store has

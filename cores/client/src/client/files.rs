@@ -8,7 +8,8 @@ use baton_protocol::{BlockHash, BlockId, Id, Lock, Tick, Timestamp};
 use super::{Core, Moment};
 use crate::session::Session;
 use crate::{
-    Access, Answer, Attr, Borrower, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
+    Access, Answer, Attr, Borrower, Error, Generation, Handle, OpenFile, Tenure, Ticket, Urgency,
+    View, Write,
 };
 
 impl Core {
@@ -24,7 +25,7 @@ impl Core {
     }
 
     /// Shows the permit with each request about the file, until the handle is closed.
-    pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
+    pub fn keep_permit(&mut self, open: OpenFile, permit: Permit) {
         self.session.requests.keep_permit(open, permit);
     }
 
@@ -199,7 +200,8 @@ impl Core {
     /// See [`Core::attr_with_kept_writes`].
     pub fn view_with_kept_writes(
         &self,
-        (id, range): (Id, Range<u64>),
+        id: Id,
+        range: Range<u64>,
         asked: Moment,
         answer: &Answer,
     ) -> Result<Option<View>, Error> {
@@ -207,7 +209,7 @@ impl Core {
             return Ok(None);
         }
         let (attr, layout) = answer.known_layout(id)?;
-        self.files.view(id, (attr, &layout), range).map(Some).ok_or(Error::BadAnswer)
+        self.files.view(id, attr, &layout, range).map(Some).ok_or(Error::BadAnswer)
     }
 
     /// Whether another client has asked for writes to the file that are not committed yet.

@@ -8,10 +8,11 @@ use super::Core;
 use crate::answer::Learned;
 use crate::error::StoreRefusal;
 use crate::files::{Buffers, Files};
+use crate::interface::Sent;
 use crate::links::Heard;
 use crate::requests::{Pending, Purpose};
 use crate::session::Session;
-use crate::{Answer, Effect, Error, LinkId};
+use crate::{Answer, Effect, Error, Inquiry, LinkId};
 
 impl Core {
     pub fn receive(&mut self, link: LinkId, message: ToClient) {
@@ -43,7 +44,7 @@ impl Core {
         }
         match message {
             ToClient::Reply(Reply { seq, outcome: Err(Refusal::Overdue), .. }) => {
-                requests.overdue(turn, links, (link, seq));
+                requests.overdue(turn, links, Sent { link, seq });
             }
             ToClient::Reply(reply) => {
                 self.judge_claims(|core| core.replied(link, reply));
@@ -51,7 +52,7 @@ impl Core {
             ToClient::Settled { .. } | ToClient::CannotSettle { .. } => {}
             ToClient::Clock(clock) => links.saw_clock(turn.now, link.shard, clock),
             ToClient::Redirect { seq, subtree, shard } => {
-                requests.redirected(turn, links, (link, seq), (subtree, shard));
+                requests.redirected(turn, links, Sent { link, seq }, subtree, shard);
             }
             ToClient::Greeting(greeting) => requests.map.greeted(link.shard, greeting.owners),
             ToClient::Resumed => requests.distrust_sent(Some(link)),
@@ -78,7 +79,7 @@ impl Core {
                 self.files.flush_requested(&mut self.session, id, link, nonce);
             }
             ToClient::CatchUp { id, nonce } => {
-                turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
+                turn.effects.push(Effect::CatchUp(id, Some(Inquiry { link, nonce })));
             }
             ToClient::Forgotten => turn.effects.push(Effect::Forgotten { shard: link.shard }),
             ToClient::Crowded => links.crowded(turn, link.shard),
@@ -86,7 +87,9 @@ impl Core {
             ToClient::Busy => {}
             ToClient::NeverRan => requests.forget_copies_by(link),
             ToClient::Watched { id } => self.files.watched(id, turn.now),
-            ToClient::Warn { id, nonce } => turn.effects.push(Effect::Warn(id, (link, nonce))),
+            ToClient::Warn { id, nonce } => {
+                turn.effects.push(Effect::Warn(id, Inquiry { link, nonce }))
+            }
             ToClient::Recall { id, nonce } => {
                 self.files.recalled(&mut self.session, id, link, nonce)
             }
@@ -98,7 +101,7 @@ impl Core {
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
             ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
             ToClient::StoreRefuses { seq, is_full, fate } => {
-                self.stranded((link, seq), StoreRefusal::Store { is_full }, fate);
+                self.stranded(Sent { link, seq }, StoreRefusal::Store { is_full }, fate);
             }
             ToClient::AckRequest { bytes } => turn.send(link, ToShard::Ack { bytes }),
             ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}
@@ -143,7 +146,7 @@ impl Core {
             .outcome
             .as_ref()
             .ok()
-            .map(|it| Files::confirmed_by(link, (reply.seq, &pending), it));
+            .map(|it| Files::confirmed_by(link, reply.seq, &pending, it));
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
         let is_void = reply.seq < session.turn.write_lease.void_below();
         let answer = answer.map_err(|refusal| error_for(refusal, &pending, is_void));
@@ -151,7 +154,7 @@ impl Core {
             Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
                 if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
                     let handle = pending.purpose.handle();
-                    self.files.created(session, handle, entry.id, (reply.seq, asked), *grant);
+                    self.files.created(session, handle, entry.id, reply.seq, asked, *grant);
                 }
                 if matches!(answer, Err(Error::Refused(Refusal::Truncated))) {
                     self.files.truncated(session, pending.op.target());
@@ -168,7 +171,7 @@ impl Core {
                 self.files.refreshed(session, id, &pending.op, answer);
             }
         }
-        confirmed.into_iter().flatten().for_each(|hold| self.files.sponsor(link, hold));
+        confirmed.into_iter().flatten().for_each(|(id, token)| self.files.sponsor(link, id, token));
         for cap in pending.handled {
             if let Cap::Times(dir) = cap {
                 session.changed.note(session.turn.now, dir);

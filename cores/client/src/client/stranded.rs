@@ -10,12 +10,13 @@
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
 
 use baton_protocol::message::{Fate, Reply};
-use baton_protocol::{Denial, Error as Refusal, Seq};
+use baton_protocol::{Denial, Error as Refusal};
 
 use super::Core;
 use crate::LinkId;
 use crate::error::StoreRefusal;
 use crate::files::Files;
+use crate::interface::Sent;
 use crate::requests::Purpose;
 use crate::session::Session;
 
@@ -29,18 +30,18 @@ impl Core {
         }
         for seq in session.requests.turned_away(session.turn.now, link) {
             // That holds only of those that have gone by no other link.
-            self.stranded((link, seq), why, Fate::Void);
+            self.stranded(Sent { link, seq }, why, Fate::Void);
         }
     }
 
     /// The shard has dropped a request.
-    pub(super) fn stranded(&mut self, (link, seq): (LinkId, Seq), why: StoreRefusal, fate: Fate) {
-        let session = &mut self.session;
+    pub(super) fn stranded(&mut self, sent: Sent, why: StoreRefusal, fate: Fate) {
+        let (session, Sent { link, seq }) = (&mut self.session, sent);
         let (turn, links) = (&mut session.turn, &mut session.links);
         if fate == Fate::Unknown {
-            session.requests.stop_waiting_for_orphan((link, seq));
+            session.requests.stop_waiting_for_orphan(sent);
         }
-        let Some(pending) = session.requests.rest(turn, links, (link, seq)) else { return };
+        let Some(pending) = session.requests.rest(turn, links, sent) else { return };
         if turn.is_waking() {
             return;
         }

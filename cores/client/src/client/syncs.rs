@@ -5,7 +5,7 @@ use std::ops::Range;
 use baton_protocol::{Id, Mark, MarkReport};
 
 use super::{Core, Moment};
-use crate::{Error, Findings, Handle, Review, Unstored};
+use crate::{Error, Findings, Handle, OpenFile, Review, Unstored};
 
 impl Core {
     /// For `close`: fails if the handle's next `fsync` is already bound to.
@@ -155,7 +155,12 @@ impl Core {
     }
 
     /// The upper cache has dropped writes of its own, which their callers believe to be made.
-    pub fn lost_above(&mut self, (id, handle): (Id, Handle), bytes: Range<u64>, why: &Error) {
+    pub fn lost_above(
+        &mut self,
+        OpenFile { id, handle }: OpenFile,
+        bytes: Range<u64>,
+        why: &Error,
+    ) {
         let is_current = self.files.check_generation(&self.session, handle).is_ok();
         self.session.losses.without_expiry += u64::from(is_current);
         let is_marked = self.files.lose_stores(&mut self.session, id);

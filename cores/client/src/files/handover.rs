@@ -7,9 +7,9 @@ use super::Files;
 use super::file::File;
 use super::openings::Opening;
 use super::state::watch::Watchers;
-use crate::Handle;
 use crate::estate::{FileEstate, HoldEstate, OpeningEstate};
 use crate::session::Session;
+use crate::{Handle, OpenFile};
 
 impl File {
     /// Without the right to buffer it has no mark, and no page of it is lent.
@@ -83,7 +83,9 @@ impl Files {
             self.last_handle = self.last_handle.max(handle.0);
             self.handles.insert(handle, Opening::inherit(&estate));
             self.bind(session, handle, id);
-            permit.into_iter().for_each(|it| session.requests.keep_permit((id, handle), it));
+            permit
+                .into_iter()
+                .for_each(|it| session.requests.keep_permit(OpenFile { id, handle }, it));
         }
         for estate in files {
             let id = estate.id;

@@ -195,7 +195,8 @@ impl Files {
         session: &mut Session,
         handle: Option<Handle>,
         id: Id,
-        (seq, asked): (Seq, Tick),
+        seq: Seq,
+        asked: Tick,
         grant: Option<Grant>,
     ) {
         self.entry(session, id);
@@ -323,7 +324,8 @@ impl Files {
     pub fn view(
         &self,
         id: Id,
-        (attr, layout): (&Attr, &KnownLayout),
+        attr: &Attr,
+        layout: &KnownLayout,
         range: Range<u64>,
     ) -> Option<View> {
         let Some(file) = self.files.get(&id).filter(|file| file.is_dirty()) else {
@@ -361,7 +363,8 @@ impl Files {
         act: impl FnOnce(&mut File, &mut Session),
     ) {
         let Some(file) = self.files.get_mut(&id) else { return };
-        let (others, wake) = (self.dirty - file.cost(), session.turn.take_wake());
+        let others = self.dirty.checked_sub(file.cost()).expect("the sum includes this file");
+        let wake = session.turn.take_wake();
         act(file, session);
         session.turn.write_lease.set_claim(id, file.claim(), !file.locks.is_empty());
         if file.advance(session, others) {

@@ -7,7 +7,7 @@ use super::file::Job;
 use super::{Files, Write};
 use crate::estate::{Cause, OpeningEstate};
 use crate::session::Session;
-use crate::{Access, Error, Generation, Handle, Ticket};
+use crate::{Access, Error, Generation, Handle, OpenFile, Ticket};
 
 pub(super) struct Opening {
     /// `None` until the create that opens it is answered.
@@ -60,7 +60,7 @@ impl Opening {
             id: id?,
             access,
             generation,
-            permit: session.requests.permit_of((id?, handle)),
+            permit: session.requests.permit_of(OpenFile { id: id?, handle }),
             has_written,
             has_placed,
             has_lost,

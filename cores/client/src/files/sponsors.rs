@@ -17,7 +17,8 @@ impl Files {
     /// The holds that this answer shows to be with the link's shard.
     pub fn confirmed_by(
         link: LinkId,
-        (seq, pending): (Seq, &Pending),
+        seq: Seq,
+        pending: &Pending,
         outcome: &Outcome,
     ) -> Vec<(Id, Token)> {
         match (&pending.op, outcome) {
@@ -33,7 +34,7 @@ impl Files {
         }
     }
 
-    pub fn sponsor(&mut self, link: LinkId, (id, token): (Id, Token)) {
+    pub fn sponsor(&mut self, link: LinkId, id: Id, token: Token) {
         let hold = self.files.get_mut(&id).and_then(|file| file.hold.as_mut());
         if let Some(hold) = hold.filter(|hold| hold.token == token) {
             hold.sponsor = Some(Sponsor::Link(link));

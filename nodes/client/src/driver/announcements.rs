@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client_core::LinkId;
+use baton_client_core::Inquiry;
 use baton_protocol::{Error as Refusal, Id, Op};
 use futures::future::{OptionFuture, select, try_join_all};
 
@@ -27,7 +27,7 @@ impl Driver {
         }
     }
 
-    pub async fn heed_warning(self: Arc<Self>, id: Id, asked: (LinkId, u64)) {
+    pub async fn heed_warning(self: Arc<Self>, id: Id, asked: Inquiry) {
         OptionFuture::from(self.options.upper_cache.as_ref().map(|it| it.heed_warning(id))).await;
         self.with(|core| core.warned(id, asked));
     }
@@ -65,8 +65,9 @@ impl Driver {
         Ok(())
     }
 
-    /// A crowd catches up instead. Every round with it is slow, so the writes are committed first if the
-    /// store is prompt, and a sync that follows has nothing left to announce.
+    /// Has the other mounts ask before they read. If there are too many, the shard refuses, and they catch up
+    /// instead. That is slow, so the writes are committed first if the store is prompt. A sync that follows
+    /// then has nothing left to announce.
     pub async fn warn(self: &Arc<Self>, id: Id) -> Result<()> {
         match self.ask(Op::Warn { id }).await {
             Err(Error::Refused(Refusal::TooLarge)) => {

@@ -165,7 +165,7 @@ impl Driver {
         self.with_state(|state| act(&mut state.core))
     }
 
-    /// Nothing else steps the core meanwhile. `None` if the session is ending.
+    /// Runs `act` under the lock, and carries out no effects. `None` if the session is ending.
     pub fn stand_still<T>(&self, act: impl FnOnce(&mut Core) -> Option<T>) -> Option<T> {
         let state = &mut *self.state.lock();
         (!state.stopped && state.ending.is_empty()).then(|| act(state.core.at(self.host.now())))?
@@ -197,7 +197,7 @@ impl Driver {
         (begun.expect("only a guarded call is refused"), answer)
     }
 
-    /// As `begin`, but a guarded change is not begun for a call that the client has expired under.
+    /// As `begin`, but a guarded change is refused if the client has expired since its call began.
     pub fn begin_if<T, F: FnOnce(&mut Core, Ticket) -> T>(
         self: &Arc<Self>,
         is_guarded: bool,
@@ -391,7 +391,7 @@ impl Driver {
             Effect::Warn(id, asked) => {
                 self.host.spawn(self.clone().heed_warning(id, asked).boxed())
             }
-            // The refusal has taken its time already.
+            // No pause is needed, since the store has been slow to refuse.
             Effect::Refused(id) => self.announce_after(id, std::time::Duration::ZERO),
             // An overloaded client loses its cover again and again, which must not add to its load.
             Effect::CatchUp(id, None)
@@ -482,7 +482,7 @@ impl Driver {
         }));
     }
 
-    /// One of many waits for its turn, and passes that on if it has to wait for anything else.
+    /// While many files are catching up, each waits for a turn. One that is slow gives its turn up and goes on.
     async fn catch_up(&self, id: Id, is_one_of_many: bool) {
         let Some(upper) = &self.options.upper_cache else { return };
         if !is_one_of_many {

@@ -56,7 +56,9 @@ impl Watched {
     }
 
     pub fn note_announced(&self, id: Id, flush: u64) {
-        self.0.lock().files.entry(id).and_modify(|it| it.announced = it.announced.max(flush));
+        let list = &mut *self.0.lock();
+        assert!(flush <= list.last_flush, "only a flush that has been made is announced");
+        list.files.entry(id).and_modify(|it| it.announced = it.announced.max(flush));
     }
 
     /// Takes the file off the list if nothing is owed, or if that `is_moot`. Returns whether it has.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use baton_client_core::{Handle, Tenure, Ticket, Write};
+use baton_client_core::{Handle, OpenFile, Tenure, Ticket, Write};
 use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockKind, LockMode, Op, Outcome,
 };
@@ -57,6 +57,10 @@ impl File {
 
     pub fn id(&self) -> Id {
         self.id
+    }
+
+    pub(crate) fn opening(&self) -> OpenFile {
+        OpenFile { id: self.id, handle: self.handle }
     }
 
     pub fn read_lease(&self) -> Duration {
@@ -193,7 +197,7 @@ impl File {
     /// Records that a cache above the client has dropped these bytes of the file, although their
     /// writer believes them written. The file is then incomplete, as after any lost write.
     pub fn lost(&self, bytes: Range<u64>, why: &Error) {
-        self.client.driver().with(|core| core.lost_above((self.id, self.handle), bytes, why));
+        self.client.driver().with(|core| core.lost_above(self.opening(), bytes, why));
     }
 
     /// `fsync`. Fails for as long as the file lacks a write that this client or its machine has lost,

@@ -191,7 +191,7 @@ impl File {
                 (Some(view), _) => Some(view),
                 (None, None) => Some(answer.view(id, range.clone())?),
                 (None, Some(asked)) => driver
-                    .with(|core| core.view_with_kept_writes((id, range.clone()), asked, &answer))?,
+                    .with(|core| core.view_with_kept_writes(id, range.clone(), asked, &answer))?,
             };
             if let Some(view) = view {
                 return Ok(view);

@@ -138,7 +138,7 @@ impl Client {
         }
         let (mut attr, outcome) = self.fetch_attr(id, |whole| Op::GetAttr { id, whole }).await?;
         if id.is_directory() {
-            // Kept creates leave only its times behind, and every path through it needs the rest.
+            // Even if a directory's times are behind, every path through it needs its other attributes.
             return Ok((attr, Outcome::Done));
         } else if let Outcome::Kept { is_full, end } = outcome {
             let (why, inode) = (Error::of_kept_writes(is_full), Arc::make_mut(&mut attr.value));

@@ -182,7 +182,7 @@ impl File {
         let Outcome::Permitted(permit) = self.client.driver().ask(op).await?.outcome else {
             return Err(Error::BadAnswer);
         };
-        self.client.driver().with(|core| core.keep_permit((self.id, self.handle), permit));
+        self.client.driver().with(|core| core.keep_permit(self.opening(), permit));
         Ok(())
     }
 }

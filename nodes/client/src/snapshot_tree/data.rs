@@ -29,7 +29,7 @@ impl SnapshotTree {
             let (mut pieces, mut start) = (Vec::new(), offset);
             while start < range.end {
                 let layout =
-                    self.layout(file.version, (start, LAYOUT_SPAN), missing.is_some()).await?;
+                    self.layout(file.version, start, LAYOUT_SPAN, missing.is_some()).await?;
                 let part = start..range.end.min(layout.covers.end);
                 start = part.end;
                 pieces.extend(claim(driver, file.id(), part.clone(), within(&layout, part)));
@@ -51,7 +51,7 @@ impl SnapshotTree {
 
     /// It may end before `range` does, and is empty only at the end of the file.
     pub(crate) async fn excerpt(&self, file: &PastNode, range: Range<u64>) -> Result<Excerpt> {
-        let layout = self.layout(file.version, (range.start, LAYOUT_SPAN), false).await?;
+        let layout = self.layout(file.version, range.start, LAYOUT_SPAN, false).await?;
         let end = range.end.min(file.attr.size).min(layout.covers.end).max(range.start);
         let range = range.start..end;
         Ok(Excerpt { file: file.id(), extents: within(&layout, range.clone()).collect(), range })
@@ -61,7 +61,7 @@ impl SnapshotTree {
     pub async fn seek(&self, file: &PastNode, start: u64, wants_data: bool) -> Result<u64> {
         let (mut offset, mut span) = (start, LAYOUT_SPAN);
         while offset < file.attr.size {
-            let layout = self.layout(file.version, (offset, span), false).await?;
+            let layout = self.layout(file.version, offset, span, false).await?;
             // The longest hole is crossed in a few requests.
             span = span.saturating_mul(64);
             offset = match within(&layout, offset..u64::MAX).next() {
@@ -84,7 +84,8 @@ impl SnapshotTree {
     async fn layout(
         &self,
         file: Version,
-        (offset, len): (u64, u64),
+        offset: u64,
+        len: u64,
         afresh: bool,
     ) -> Result<Arc<Layout>> {
         let covers = |it: &Arc<Layout>| !afresh && it.covers.contains(&offset);

@@ -19,7 +19,7 @@ pub(crate) enum Step {
 pub(crate) struct Kept {
     /// Why an upload has been refused, if none has succeeded since.
     pub upload: Option<Error>,
-    /// The same of a commit.
+    /// Why a commit has been refused, if none has succeeded since.
     pub commit: Option<Error>,
     /// The store is to be tried again, as soon as no change is in flight.
     pub is_due: bool,
