@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::MountAttrFlags;
 
-use crate::sys;
+use crate::{Device, sys};
 
 const READ_AHEAD_KIB: &str = "4096";
 
@@ -117,24 +117,24 @@ pub(crate) fn mount(
     })
 }
 
-/// The major and minor number of a file system. An empty path means `dir` itself.
-pub(crate) fn device_of(dir: impl AsFd, path: impl rustix::path::Arg) -> Result<(u32, u32), Errno> {
+/// The device of a file system. An empty path means `dir` itself.
+pub(crate) fn device_of(dir: impl AsFd, path: impl rustix::path::Arg) -> Result<Device, Errno> {
     // Asking for no field keeps the kernel from sending a request, which nobody may be reading.
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
     let stat = rustix::fs::statx(dir, path, flags, StatxFlags::empty())?;
-    Ok((stat.stx_dev_major, stat.stx_dev_minor))
+    Ok(Device { major: stat.stx_dev_major, minor: stat.stx_dev_minor })
 }
 
 /// The handshake cannot set this. The mount works without it.
-pub(crate) fn raise_read_ahead((major, minor): (u32, u32)) {
-    let read_ahead = format!("/sys/class/bdi/{major}:{minor}-fuseblk/read_ahead_kb");
+pub(crate) fn raise_read_ahead(device: Device) {
+    let read_ahead = format!("/sys/class/bdi/{device}-fuseblk/read_ahead_kb");
     if let Err(error) = std::fs::write(read_ahead, READ_AHEAD_KIB) {
         tracing::debug!(%error, "read-ahead stays at the kernel's default");
     }
 }
 
 /// The node to which a link of `/proc` leads, if it is on that device. No request is sent.
-pub fn node_at(link: &Path, device: (u32, u32)) -> Result<Option<crate::NodeId>, Errno> {
+pub fn node_at(link: &Path, device: Device) -> Result<Option<crate::NodeId>, Errno> {
     use rustix::path::Arg;
     if device_of(rustix::fs::CWD, link)? != device {
         return Ok(None);

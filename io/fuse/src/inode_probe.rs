@@ -3,9 +3,7 @@
 //! Each sends us requests, so it must not run on a thread that answers them. We reach an inode by
 //! its file handle, and hold nothing open between calls, which would keep the mount busy.
 
-use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,7 +16,7 @@ use crate::hidden_root::SideDoor;
 use crate::kernel::Generation;
 use crate::pause::{Awaited, RENAME_LOCK};
 use crate::probers::Probers;
-use crate::{NodeId, sys, wire};
+use crate::{Device, MountRow, NodeId, sys, wire};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
@@ -28,7 +26,7 @@ pub const PROBED_BYTES: u64 = 64 << 20;
 #[derive(Clone)]
 pub struct InodeProbe {
     pub mountpoint: PathBuf,
-    pub device: (u32, u32),
+    pub device: Device,
     pub(crate) side_door: SideDoor,
     pub generation: Generation,
     pub(crate) probers: Arc<Probers>,
@@ -112,8 +110,10 @@ impl InodeProbe {
     /// been moved, or outlived by a bind mount. `None` if there is none in our mount namespace.
     pub(crate) fn open_attached_root(&self) -> Option<OwnedFd> {
         self.open_mount(&self.mountpoint).or_else(|| {
-            let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
-            mountpoints(&mounts, self.device).find_map(|at| self.open_mount(&at))
+            let rows = MountRow::all().ok()?;
+            rows.iter()
+                .filter(|it| it.device == self.device)
+                .find_map(|it| self.open_mount(&it.point))
         })
     }
 
@@ -130,24 +130,6 @@ impl InodeProbe {
 
 fn open_directory(dir: &OwnedFd) -> Result<OwnedFd, Errno> {
     rustix::fs::openat(dir, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
-}
-
-/// Where a device is mounted, by the lines of `mountinfo`.
-fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item = PathBuf> {
-    let device = format!("{major}:{minor}");
-    mounts.split(|&byte| byte == b'\n').filter_map(move |line| {
-        let mut fields = line.split(|&byte| byte == b' ');
-        fields.nth(2).filter(|it| *it == device.as_bytes())?;
-        // A backslash and three octal digits stand for a byte.
-        let mut pieces = fields.nth(1)?.split(|&byte| byte == b'\\');
-        let mut path = pieces.next()?.to_vec();
-        for piece in pieces {
-            let (digits, rest) = piece.split_at_checked(3)?;
-            path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
-            path.extend(rest);
-        }
-        Some(OsString::from_vec(path).into())
-    })
 }
 
 impl Visited {

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use crate::sentinel::Trigger;
-use crate::{Operation, own_file, sys};
+use crate::{Device, Operation, own_file, sys};
 
 /// Says where a device is mounted, and by whom. Every container can read it, for as long as anybody has a
 /// file of that mount open. It is the device's size limit, far above its size, since `/sys` shows that
@@ -29,8 +29,8 @@ impl Label {
         Ok(Label(place | u64::from(std::process::id())))
     }
 
-    pub fn of((major, minor): (u32, u32)) -> Option<Label> {
-        let limit = fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/loop/sizelimit"));
+    pub fn of(device: Device) -> Option<Label> {
+        let limit = fs::read_to_string(format!("/sys/dev/block/{device}/loop/sizelimit"));
         limit.ok()?.trim().parse().ok().map(Label)
     }
 
@@ -39,11 +39,9 @@ impl Label {
     }
 
     /// The devices of all mounts, living or dead, that were made at the same path in the same pid namespace.
-    pub fn in_same_place(self) -> impl Iterator<Item = ((u32, u32), Label)> {
+    pub fn in_same_place(self) -> impl Iterator<Item = (Device, Label)> {
         let labelled = |entry: fs::DirEntry| {
-            let name = entry.file_name();
-            let (major, minor) = name.to_str()?.split_once(':')?;
-            let device = (major.parse().ok()?, minor.parse().ok()?);
+            let device = Device::parse(entry.file_name().to_str()?)?;
             Some((device, Label::of(device)?))
         };
         let all = fs::read_dir("/sys/dev/block").into_iter().flatten().flatten();

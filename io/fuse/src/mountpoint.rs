@@ -13,8 +13,8 @@ use rustix::io::Errno;
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
 use serde::{Deserialize, Serialize};
 
-use crate::MountError;
 use crate::attach::device_of;
+use crate::{Device, MountError, MountRow};
 
 /// Returns the directory's path without links or `..`. Those can lead through the mount itself, and a
 /// mount that followed them would wait for its own answer. A dead mount may be there.
@@ -52,7 +52,7 @@ pub fn uncover(mountpoint: &Path) -> Result<(), Errno> {
 
 /// The device of the dead mount that lies beneath ours, if one does.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Covered(Option<(u32, u32)>);
+pub(crate) struct Covered(Option<Device>);
 
 /// Attaches `root`, in the place of any dead mount.
 pub(crate) fn enter(root: &OwnedFd, mountpoint: &Path) -> Result<Covered, Errno> {
@@ -109,15 +109,10 @@ impl Top {
 
     /// Whether its parent is a mount of the same type on the same path.
     fn covers_its_kind(&self) -> bool {
-        let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
-        let table = String::from_utf8_lossy(&table);
-        let row = |id: &str| {
-            let line = table.lines().find(|it| it.split(' ').next() == Some(id))?;
-            let (fields, kind) = (Vec::from_iter(line.split(' ')), line.split_once(" - ")?.1);
-            Some((*fields.get(1)?, (*fields.get(4)?, kind.split(' ').next())))
-        };
-        let own = self.identity().ok().and_then(|it| row(&it.mount.to_string()));
-        own.is_some_and(|(parent, place)| row(parent).is_some_and(|(_, it)| it == place))
+        let table = MountRow::all().unwrap_or_default();
+        let row = |id| table.iter().find(|it| it.id == id);
+        let Some(own) = self.identity().ok().and_then(|it| row(it.mount)) else { return false };
+        row(own.parent).is_some_and(|it| it.point == own.point && it.kind == own.kind)
     }
 
     /// By its descriptor, so that nothing beneath it is detached if another process has been quicker.

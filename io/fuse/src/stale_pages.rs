@@ -15,12 +15,12 @@ use rustix::process::{
 };
 
 use crate::attach::device_of;
-use crate::sys;
+use crate::{Device, sys};
 
 /// The files of one mount, as links in `/proc` lead to them.
 #[derive(Clone, Copy)]
 pub(crate) struct Files {
-    pub device: (u32, u32),
+    pub device: Device,
     /// That of its file handles, if the files that an overlay shows count too. To find those may wait for another mount.
     pub generation: Option<u32>,
 }

@@ -15,6 +15,8 @@ use rustix::io::Errno;
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags};
 use rustix::process::{getgid, getuid};
 
+use crate::Device;
+
 /// Whether the thread is one of this process's. It needs no `/proc`.
 pub fn is_our_thread(thread: u32) -> bool {
     // SAFETY: it takes no pointer, and signal zero is only checked, never sent.
@@ -67,8 +69,7 @@ fn loop_node(number: i32) -> io::Result<PathBuf> {
     let path = PathBuf::from(format!("/dev/loop{number}"));
     if !path.exists() {
         let numbers = std::fs::read_to_string(format!("/sys/block/loop{number}/dev"))?;
-        let parse = |(major, minor): (&str, &str)| major.parse().ok().zip(minor.parse().ok());
-        let (major, minor) = numbers.trim().split_once(':').and_then(parse).ok_or(Errno::NODEV)?;
+        let Device { major, minor } = Device::parse(numbers.trim()).ok_or(Errno::NODEV)?;
         let (kind, device) = (FileType::BlockDevice, rustix::fs::makedev(major, minor));
         match rustix::fs::mknodat(CWD, &path, kind, Mode::RUSR | Mode::WUSR, device) {
             Ok(()) | Err(Errno::EXIST) => {}
@@ -292,8 +293,7 @@ pub fn read_by_way_of(
     ];
     // SAFETY: both parts are that long, and atomics may be written through a shared reference.
     let len = unsafe { libc::readv(file.as_raw_fd(), parts.as_ptr(), 2) };
-    let failure = |_| Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO);
-    let len = usize::try_from(len).map_err(failure)?;
+    let len = usize::try_from(len).map_err(|_| last_errno())?;
     for (bytes, word) in start.as_chunks_mut().0.iter_mut().zip(head) {
         *bytes = word.load(Relaxed).to_ne_bytes();
     }

@@ -34,7 +34,7 @@ use crate::read_gate::{self, Groups, Marks};
 use crate::side_process::{self, peek};
 use crate::stale_pages::{self, Files};
 use crate::wire::REAL_ROOT;
-use crate::{Kernel, LastStores, Notice, sys};
+use crate::{Device, Kernel, LastStores, Notice, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const SWEEP_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
@@ -44,12 +44,12 @@ const WRITE_BACKS_TAKE: Duration = Duration::from_secs(2);
 /// Fails if we have no way to abort the connection.
 pub(crate) fn start(
     kernel: &Kernel,
-    (major, minor): (u32, u32),
+    device: Device,
     Groups { descriptors: [group, second, files_group], most_waiting }: Groups,
     table: Table,
     stores: LastStores,
 ) -> io::Result<()> {
-    let switch = open_abort_switch(major << 20 | minor)?;
+    let switch = open_abort_switch(device.major << 20 | device.minor)?;
     // Beside a clone, the requests that we have read fail when our own descriptor closes.
     let connection = sys::clone_connection(&kernel.device)?;
     rustix::io::ioctl_fionbio(&connection, true)?;
@@ -104,13 +104,13 @@ pub(crate) fn start(
         table.dues.send_due(connection, u64::MAX);
         let notice = Kernel::notice_of_attributes(REAL_ROOT.0);
         if is_too_soon && rustix::io::write(connection, &notice).is_err() {
-            end_mappers((major, minor), generation, group);
+            end_mappers(device, generation, group);
         }
         while advance(&mut queue, &mut drops, &mut files) || !drops.have_ended() {}
     })
 }
 
-fn end_mappers(device: (u32, u32), generation: u32, group: BorrowedFd) {
+fn end_mappers(device: Device, generation: u32, group: BorrowedFd) {
     let Ok(marks) = Marks::of(group) else { return };
     let is_ours = || marks.are_on_a_file_system();
     // A sweep can miss a descriptor that moves to a process which it has passed.

@@ -26,7 +26,8 @@ impl<T> Handles<T> {
     pub fn insert(&self, node: NodeId, opened: T) -> HandleId {
         let table = &mut *self.0.lock();
         table.last += 1;
-        table.open.insert(HandleId(table.last), (node, Arc::new(opened)));
+        let earlier = table.open.insert(HandleId(table.last), (node, Arc::new(opened)));
+        assert!(earlier.is_none(), "no handle is given out twice, even after a replacement");
         table.by_node.insert((node.0, table.last));
         HandleId(table.last)
     }
@@ -50,7 +51,7 @@ impl<T> Handles<T> {
     pub fn remove(&self, handle: HandleId) -> Result<Arc<T>> {
         let table = &mut *self.0.lock();
         let (node, opened) = table.open.remove(&handle).ok_or(Errno::BADF)?;
-        table.by_node.remove(&(node.0, handle.0));
+        assert!(table.by_node.remove(&(node.0, handle.0)), "each handle is listed by its node");
         Ok(opened)
     }
 

@@ -1,14 +1,12 @@
 //! This machine's mounts, and the notes that those of batonfs leave for commands.
 
-use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use baton_fuse::Label;
+use baton_fuse::{Device, Label, MountRow};
 use baton_protocol::Machine;
 
 use crate::landing::Landing;
@@ -31,53 +29,50 @@ const SOCKET: &str = ".socket";
 const GENERATION: &str = ".generation";
 const INNER: &str = ".inner";
 
-#[derive(Clone, Debug, PartialEq)]
-pub struct Mount {
-    id: u64,
-    parent: u64,
-    kind: Vec<u8>,
-    device: String,
-    owner: u32,
-    /// What a bind mount shows, as Linux last saw it, below the volume or the root that was mounted.
-    root: PathBuf,
-    point: PathBuf,
-    /// As Linux shows them, for the mount and then for its file system.
-    options: String,
-    /// Its line in the table, which has the rest.
-    line: Vec<u8>,
+fn note_of(device: Device, ending: &str) -> PathBuf {
+    Path::new(NOTES).join(format!("{device}{ending}"))
 }
+
+/// Its root is what a bind mount shows, as Linux last saw it, below the volume or the root that was mounted.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Mount(MountRow);
 
 /// All mounts of this namespace, of any kind.
 pub struct Table(Vec<Mount>);
 
 impl Mount {
     /// Its major and minor number, which no other mount on this machine has.
-    pub fn device(&self) -> &str {
-        &self.device
+    pub fn device(&self) -> Device {
+        self.0.device
     }
 
     pub fn is_ours(&self) -> bool {
-        self.kind.ends_with(b".baton")
+        self.0.kind.ends_with(b".baton")
     }
 
     /// Such as `ext4`.
     pub fn kind(&self) -> &[u8] {
-        &self.kind
+        &self.0.kind
     }
 
     fn fields(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
-        self.line.split(|byte| *byte == b' ')
+        self.0.line.split(|byte| *byte == b' ')
+    }
+
+    /// Those of its file system.
+    fn options(&self) -> impl Iterator<Item = &[u8]> {
+        self.fields().next_back().unwrap_or_default().split(|byte| *byte == b',')
     }
 
     /// What was mounted, such as a block device.
     pub fn source(&self) -> PathBuf {
         let source = self.fields().nth_back(1).unwrap_or_default();
-        unescape(source.strip_prefix(b"baton:").unwrap_or(source))
+        MountRow::unescape(source.strip_prefix(b"baton:").unwrap_or(source))
     }
 
     /// What it shows of its file system.
     pub fn root(&self) -> &Path {
-        &self.root
+        &self.0.root
     }
 
     /// Its own flags, and not those of its file system.
@@ -89,17 +84,18 @@ impl Mount {
 
     /// The user who made it.
     pub fn owner(&self) -> u32 {
-        self.owner
+        let owner = |it: &[u8]| str::from_utf8(it.strip_prefix(b"user_id=")?).ok()?.parse().ok();
+        self.options().find_map(owner).unwrap_or(0)
     }
 
     pub fn point(&self) -> &Path {
-        &self.point
+        &self.0.point
     }
 
     /// Where a path from the root of the file system appears in this mount, if it does.
     pub fn show(&self, path: &Path) -> Option<PathBuf> {
-        let below = path.strip_prefix(self.top().join(&self.root)).ok()?;
-        Some(self.point.components().chain(below.components()).collect())
+        let below = path.strip_prefix(self.top().join(&self.0.root)).ok()?;
+        Some(self.0.point.components().chain(below.components()).collect())
     }
 
     /// The volume or the root that was mounted, if the notes are right.
@@ -109,15 +105,15 @@ impl Mount {
 
     /// For a path of this machine that begins with the mount point.
     pub fn below_its_top(&self, path: &Path) -> Option<PathBuf> {
-        Some(self.root.iter().chain(path.strip_prefix(&self.point).ok()?).collect())
+        Some(self.0.root.iter().chain(path.strip_prefix(&self.0.point).ok()?).collect())
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.options.split(',').any(|it| it == "ro")
+        self.has_flag("ro") || self.options().any(|it| it == b"ro")
     }
 
     fn note(&self, ending: &str) -> Option<String> {
-        std::fs::read_to_string(Path::new(NOTES).join(self.device.clone() + ending)).ok()
+        std::fs::read_to_string(note_of(self.device(), ending)).ok()
     }
 
     pub fn servers(&self) -> Option<Vec<String>> {
@@ -135,13 +131,12 @@ impl Mount {
     }
 
     pub fn label(&self) -> Option<Label> {
-        let (major, minor) = self.device.split_once(':')?;
-        Label::of((major.parse().ok()?, minor.parse().ok()?))
+        Label::of(self.device())
     }
 
     fn signed_note(&self, ending: &str) -> Option<Vec<u8>> {
         let label = self.label()?;
-        let note = std::fs::read(Path::new(NOTES).join(self.device.clone() + ending)).ok()?;
+        let note = std::fs::read(note_of(self.device(), ending)).ok()?;
         note.strip_prefix(format!("{}\n", label.0).as_bytes()).map(Vec::from)
     }
 
@@ -152,7 +147,7 @@ impl Mount {
 
     /// Where that process waits for a replacement.
     pub fn socket(&self) -> PathBuf {
-        Path::new(NOTES).join(self.device.clone() + SOCKET)
+        note_of(self.device(), SOCKET)
     }
 
     /// That of its root's file handle.
@@ -162,7 +157,7 @@ impl Mount {
 
     /// The mounts that lay in it when its process last looked.
     pub fn last_inner(&self) -> Vec<Mount> {
-        parse(&self.signed_note(INNER).unwrap_or_default())
+        mounts_in(MountRow::parse(&self.signed_note(INNER).unwrap_or_default()))
     }
 }
 
@@ -170,23 +165,22 @@ impl Mount {
 /// commands just need `--cluster` as well.
 #[derive(Clone)]
 pub struct Notes {
-    device: (u32, u32),
+    device: Device,
 }
 
 impl Notes {
-    pub fn of(device: (u32, u32)) -> Notes {
+    pub fn of(device: Device) -> Notes {
         // Whatever the umask, nobody else may write there: commands and later mounts believe it.
         let _ = DirBuilder::new().recursive(true).mode(0o755).create(NOTES);
         Notes { device }
     }
 
-    /// As [`Mount::device`] has it.
-    pub fn device(&self) -> String {
-        format!("{}:{}", self.device.0, self.device.1)
+    pub fn device(&self) -> Device {
+        self.device
     }
 
     fn leave(&self, ending: &str, text: &[u8]) {
-        let path = Path::new(NOTES).join(self.device() + ending);
+        let path = note_of(self.device, ending);
         let note = File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
         let _ = note.and_then(|mut it| it.write_all(text));
     }
@@ -195,7 +189,7 @@ impl Notes {
     fn leave_signed(&self, ending: &str, text: &[u8]) {
         let label = Label::of(self.device).map_or(0, |it| it.0);
         self.leave(".draft", &[format!("{label}\n").as_bytes(), text].concat());
-        let [draft, note] = [".draft", ending].map(|it| Path::new(NOTES).join(self.device() + it));
+        let [draft, note] = [".draft", ending].map(|it| note_of(self.device, it));
         let _ = std::fs::rename(draft, note);
     }
 
@@ -206,7 +200,7 @@ impl Notes {
     }
 
     pub fn socket(&self) -> PathBuf {
-        Path::new(NOTES).join(self.device() + SOCKET)
+        note_of(self.device, SOCKET)
     }
 
     pub fn tell_of_process(&self) {
@@ -218,7 +212,7 @@ impl Notes {
     }
 
     pub fn tell_of_inner(&self, mounts: &[Mount]) {
-        let lines = Vec::from_iter(mounts.iter().map(|it| &it.line[..]));
+        let lines = Vec::from_iter(mounts.iter().map(|it| &it.0.line[..]));
         self.leave_signed(INNER, &lines.join(&b'\n'));
     }
 }
@@ -226,7 +220,7 @@ impl Notes {
 /// The batonfs mount on this very directory.
 pub fn at(mountpoint: &Path) -> Option<Mount> {
     let Landing { mount, hint, names, .. } = Landing::of(mountpoint).ok()??;
-    (names.is_empty() && hint == mount.root).then_some(mount)
+    (names.is_empty() && hint == mount.root()).then_some(mount)
 }
 
 /// The same, unless its process has died.
@@ -236,15 +230,15 @@ pub fn working_at(mountpoint: &Path) -> Option<Mount> {
 
 impl Table {
     pub fn read() -> std::io::Result<Table> {
-        Ok(Table(parse(&std::fs::read("/proc/self/mountinfo")?)))
+        Ok(Table(mounts_in(MountRow::all()?)))
     }
 
     pub fn get(&self, id: u64) -> Option<&Mount> {
-        self.0.iter().find(|it| it.id == id)
+        self.0.iter().find(|it| it.0.id == id)
     }
 
     pub fn has(&self, mount: &Mount) -> bool {
-        self.get(mount.id).is_some()
+        self.get(mount.0.id).is_some()
     }
 
     pub fn ours(&self, id: u64) -> Option<&Mount> {
@@ -256,66 +250,37 @@ impl Table {
     }
 
     pub fn is_proc(&self, id: u64) -> bool {
-        self.get(id).is_some_and(|it| it.kind == b"proc")
+        self.get(id).is_some_and(|it| it.0.kind == b"proc")
     }
 
     pub fn inside(&self, outer: &Mount) -> impl Iterator<Item = &Mount> {
-        self.0.iter().filter(|it| it.parent == outer.id && it.id != outer.id)
+        self.0.iter().filter(|it| it.0.parent == outer.0.id && it.0.id != outer.0.id)
     }
 
     /// The mount that lies on its root.
     pub fn cover_of(&self, mount: &Mount) -> Option<&Mount> {
-        self.inside(mount).find(|it| it.point == mount.point)
+        self.inside(mount).find(|it| it.0.point == mount.0.point)
     }
 
-    pub fn with_device(&self, device: &str) -> impl Iterator<Item = &Mount> {
-        self.0.iter().filter(move |it| it.device == device)
+    pub fn with_device(&self, device: Device) -> impl Iterator<Item = &Mount> {
+        self.0.iter().filter(move |it| it.0.device == device)
     }
 
     /// Whether it lies in a batonfs mount, or on top of one.
     pub fn hides_ours(&self, mount: &Mount) -> bool {
-        let outwards = std::iter::successors(Some(mount), |it| self.get(it.parent));
-        outwards.take(self.0.len()).any(|it| self.ours(it.id).is_some())
+        let outwards = std::iter::successors(Some(mount), |it| self.get(it.0.parent));
+        outwards.take(self.0.len()).any(|it| self.ours(it.0.id).is_some())
     }
 }
 
-fn parse(mountinfo: &[u8]) -> Vec<Mount> {
-    let mounts = mountinfo.split(|byte| *byte == b'\n').filter_map(|line| {
-        let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
-        let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
-        let [id, parent, device, root, point, flags, ..] = fields[..] else { return None };
-        let device = String::from_utf8_lossy(device).into();
-        let options = String::from_utf8_lossy(fields.last()?);
-        let owner = options.split(',').find_map(|it| it.strip_prefix("user_id=")?.parse().ok());
-        let number = |field| std::str::from_utf8(field).ok()?.parse().ok();
-        Some(Mount {
-            id: number(id)?,
-            parent: number(parent)?,
-            kind: kind.to_vec(),
-            line: line.to_vec(),
-            device,
-            owner: owner.unwrap_or(0),
-            root: without_hidden_directory(&unescape(root)),
-            point: unescape(point),
-            options: format!("{},{options}", String::from_utf8_lossy(flags)),
-        })
-    });
-    mounts.collect()
+fn mounts_in(rows: Vec<MountRow>) -> Vec<Mount> {
+    let mount =
+        |row: MountRow| Mount(MountRow { root: without_hidden_directory(&row.root), ..row });
+    rows.into_iter().map(mount).collect()
 }
 
 /// A mount that root has made shows the file system below a hidden directory.
 fn without_hidden_directory(root: &Path) -> PathBuf {
     let root = root.strip_prefix("/").unwrap_or(root);
     root.strip_prefix(baton_fuse::ROOT_NAME).unwrap_or(root).into()
-}
-
-/// The kernel writes a space, a tab, a newline or a backslash as three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
-    let mut pieces = field.split(|byte| *byte == b'\\');
-    let mut path = pieces.next().unwrap_or_default().to_vec();
-    for (digits, rest) in pieces.filter_map(<[u8]>::split_first_chunk::<3>) {
-        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
-        path.extend(rest);
-    }
-    OsString::from_vec(path).into()
 }

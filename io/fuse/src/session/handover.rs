@@ -13,7 +13,7 @@ use super::{Parts, Session};
 use crate::mountpoint::Covered;
 use crate::sentinel::Trigger;
 use crate::wire::REAL_ROOT;
-use crate::{Abilities, Custody, Generation, Kernel, PAUSE, ReadGate, Reply, Request};
+use crate::{Abilities, Custody, Device, Generation, Kernel, PAUSE, ReadGate, Reply, Request};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const WATCHDOG_PATIENCE: Duration = Duration::from_secs(10);
@@ -23,7 +23,7 @@ const WATCHDOG_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 pub struct ConnectionEstate {
     heir: u32,
-    device: (u32, u32),
+    device: Device,
     loop_device: String,
     abilities: Abilities,
     covered: Covered,

@@ -26,8 +26,8 @@ use crate::ring_positions::find_lost_positions;
 use crate::sentinel::{Sentinel, Trigger};
 use crate::wire::{OWN_FILE, REAL_ROOT, from_kernel};
 use crate::{
-    Abilities, Caller, Custody, Deputy, Gates, HeldRead, InodeProbe, Kernel, LastStores, NodeId,
-    Operation, PAUSE, Queue, ReadGate, Reply, Request, RequestCounts, Timeouts, WriteBacks,
+    Abilities, Caller, Custody, Deputy, Device, Gates, HeldRead, InodeProbe, Kernel, LastStores,
+    NodeId, Operation, PAUSE, Queue, ReadGate, Reply, Request, RequestCounts, Timeouts, WriteBacks,
     check_requirements, hidden_root, mountpoint, watchdog,
 };
 
@@ -63,7 +63,7 @@ pub struct Session {
 struct Parts {
     kernel: Kernel,
     abilities: Abilities,
-    device: (u32, u32),
+    device: Device,
     loop_device: std::path::PathBuf,
     /// With the loop device, where the kernel sends no request for a sync.
     trigger: Option<(File, Trigger)>,

@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::SystemCall;
+use super::processes::number;
+use baton_fuse::Device;
 
 /// As the descriptor's offset.
 const HERE: u64 = u64::MAX;
@@ -72,7 +74,7 @@ impl IoCall {
     pub fn reads_at(
         self,
         (thread, memory): (u32, &File),
-        device: (u32, u32),
+        device: Device,
         (ino, byte): (u64, u64),
     ) -> io::Result<Vec<Vec<Buffer>>> {
         let Kind::Submit = self.kind else {
@@ -131,8 +133,7 @@ impl IoCall {
 /// The descriptor's offset, if it leads to a file with this number.
 fn position(thread: u32, descriptor: i32, ino: u64) -> Option<u64> {
     let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
-    let field = |name| info.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
-    field("pos:").filter(|_| field("ino:") == Some(ino))
+    number(&info, "pos").filter(|_| number(&info, "ino") == Some(ino))
 }
 
 pub fn words_at(memory: &File, address: u64, count: u64, word: usize) -> io::Result<Vec<u64>> {

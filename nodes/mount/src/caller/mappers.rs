@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use baton_fuse::NodeId;
+use baton_fuse::{Device, NodeId};
 
 use super::processes::{all, can_write, numbers, read_about};
 
@@ -14,7 +14,7 @@ pub(super) struct Mapping {
     pub is_writable: bool,
     pub is_shared: bool,
     pub offset: u64,
-    device: (u32, u32),
+    device: Device,
     pub ino: u64,
 }
 
@@ -28,7 +28,7 @@ pub(super) fn mappings(thread: u32) -> std::io::Result<Vec<Mapping>> {
             is_writable: access.contains('w'),
             is_shared: access.contains('s'),
             offset: hex(words.next()?)?,
-            device: (hex(words.next()?)? as u32, hex(words.next()?)? as u32),
+            device: Device { major: hex(words.next()?)? as u32, minor: hex(words.next()?)? as u32 },
             ino: words.next()?.parse().ok()?,
         })
     };
@@ -37,7 +37,7 @@ pub(super) fn mappings(thread: u32) -> std::io::Result<Vec<Mapping>> {
 }
 
 /// The process's mappings of files on this device, each with the link that leads to its file.
-fn mappings_of(process: u32, device: (u32, u32)) -> impl Iterator<Item = (Mapping, PathBuf)> {
+fn mappings_of(process: u32, device: Device) -> impl Iterator<Item = (Mapping, PathBuf)> {
     // Its first thread may have ended, and then shows none.
     let maps = |thread| Some((thread, mappings(thread).ok().filter(|it| !it.is_empty())?));
     let (thread, all) = numbers(format!("/proc/{process}/task")).find_map(maps).unwrap_or_default();
@@ -48,12 +48,12 @@ fn mappings_of(process: u32, device: (u32, u32)) -> impl Iterator<Item = (Mappin
 }
 
 /// The inode numbers of the files on this device that the process has mapped.
-pub fn inos(process: u32, device: (u32, u32)) -> impl Iterator<Item = u64> {
+pub fn inos(process: u32, device: Device) -> impl Iterator<Item = u64> {
     mappings_of(process, device).map(|(it, _)| it.ino)
 }
 
 /// Whether some process has mapped this file through a descriptor that could write.
-pub fn any_may_store(device: (u32, u32), node: NodeId) -> bool {
+pub fn any_may_store(device: Device, node: NodeId) -> bool {
     let mut mappings = all().flat_map(|it| mappings_of(it, device));
     mappings.any(|(it, link)| it.ino == node.ino().0 && can_write(&link, device, node))
 }

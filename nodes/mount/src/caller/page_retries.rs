@@ -11,11 +11,11 @@ use std::io::{self, Seek, SeekFrom};
 use baton_fuse::{Caller, InodeProbe, NodeId, apart, try_page_again};
 use tokio::sync::oneshot;
 
-use super::processes::{call_of, process_of, read_about};
+use super::processes::{call_of, number, process_of, read_about};
 use super::{READS, SystemCall, TRANSFERS, WRITES, parse_call, stacks};
 use crate::threads::Pool;
 
-/// These fail with `EFAULT` only if they have sent nothing.
+/// The calls that send on a socket. They fail with `EFAULT` only if they have sent nothing.
 const SENDS: [i64; 2] = [libc::SYS_sendto, libc::SYS_sendmsg];
 
 /// Sees to it that the thread asks again if the fetch that it is waiting for fails now. Returns false if that cannot
@@ -68,8 +68,7 @@ pub async fn will_ask_again(thread: u32, probe: &InodeProbe, node: NodeId) -> bo
 }
 
 fn offset_of(thread: u32, descriptor: u64) -> Option<u64> {
-    let about = read_about(thread, &format!("fdinfo/{}", descriptor as i32))?;
-    about.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
+    number(&read_about(thread, &format!("fdinfo/{}", descriptor as i32))?, "pos")
 }
 
 /// Sets the offset back to where a read of `count` bytes began, unless another thread has moved it on since.
@@ -82,7 +81,6 @@ fn take_back(mut file: File, start: u64, count: i64) -> io::Result<bool> {
 }
 
 fn is_traced_by_the_mount(thread: u32) -> bool {
-    let status = read_about(thread, "status").unwrap_or_default();
-    let tracer = status.lines().find_map(|it| it.strip_prefix("TracerPid:")?.trim().parse().ok());
+    let tracer = read_about(thread, "status").and_then(|it| number(&it, "TracerPid"));
     tracer.is_some_and(|thread| Caller { uid: 0, gid: 0, thread }.is_the_mount())
 }

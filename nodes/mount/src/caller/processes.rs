@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use baton_fuse::{Errno, NodeId};
+use baton_fuse::{Device, Errno, NodeId};
 use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
@@ -42,13 +42,18 @@ pub(super) fn field(stat: &str, number: usize) -> Option<&str> {
     stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
 }
 
-/// A line of a thread's `status`.
+/// A line of a thread's `status`, or of a descriptor's `fdinfo`.
 pub(super) fn entry<'a>(status: &'a str, name: &str) -> Option<&'a str> {
     status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"))
 }
 
+/// The same, if it is a decimal number.
+pub(super) fn number<T: std::str::FromStr>(lines: &str, name: &str) -> Option<T> {
+    entry(lines, name)?.parse().ok()
+}
+
 pub fn process_of(thread: u32) -> Option<u32> {
-    entry(&read_about(thread, "status")?, "Tgid")?.parse().ok()
+    number(&read_about(thread, "status")?, "Tgid")
 }
 
 /// What `ps` calls the process.
@@ -68,7 +73,7 @@ impl Descriptors {
         let mut by_ino = FxHashMap::<u64, Vec<u32>>::default();
         for entry in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.flatten() {
             let info = fs::read_to_string(entry.path()).unwrap_or_default();
-            let ino = info.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok());
+            let ino = number(&info, "ino");
             let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
             if let Some((ino, number)) = ino.zip(number) {
                 by_ino.entry(ino).or_default().push(number);
@@ -90,7 +95,7 @@ impl Descriptors {
     }
 
     /// Whether one is of this node of that device, and writable or not if that is given. `None` if we may not look.
-    pub fn has(&self, device: (u32, u32), node: NodeId, writable: Option<bool>) -> Option<bool> {
+    pub fn has(&self, device: Device, node: NodeId, writable: Option<bool>) -> Option<bool> {
         let may_fit =
             |link: &PathBuf| writable.zip(is_writable(link)).is_none_or(|it| it.0 == it.1);
         for link in self.links_to(node).filter(may_fit) {
@@ -119,7 +124,7 @@ fn links_of(process: u32) -> impl Iterator<Item = PathBuf> {
 }
 
 /// The regular files on this device that the process has open.
-pub fn files_on(device: (u32, u32), process: u32) -> impl Iterator<Item = NodeId> {
+pub fn files_on(device: Device, process: u32) -> impl Iterator<Item = NodeId> {
     links_of(process).filter_map(move |link| {
         let node = baton_fuse::node_at(&link, device).ok()??;
         let stat = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
@@ -140,7 +145,7 @@ pub fn all() -> impl Iterator<Item = u32> {
 
 /// These processes and all of their descendants.
 pub fn with_descendants(mut next: Vec<u32>) -> FxHashSet<u32> {
-    let parent_of = |process| entry(&read_about(process, "status")?, "PPid")?.parse::<u32>().ok();
+    let parent_of = |process| number(&read_about(process, "status")?, "PPid");
     let mut children = FxHashMap::<Option<u32>, Vec<u32>>::default();
     all().for_each(|it| children.entry(parent_of(it)).or_default().push(it));
     let mut family = FxHashSet::default();
@@ -152,18 +157,18 @@ pub fn with_descendants(mut next: Vec<u32>) -> FxHashSet<u32> {
 }
 
 /// Whether this file is the program of some process.
-pub fn any_runs(device: (u32, u32), node: NodeId) -> bool {
+pub fn any_runs(device: Device, node: NodeId) -> bool {
     let program = |process| baton_fuse::node_at(format!("/proc/{process}/exe").as_ref(), device);
     all().any(|it| program(it) == Ok(Some(node)))
 }
 
 /// Whether some process has this file open for writing.
-pub fn any_writes(device: (u32, u32), node: NodeId) -> bool {
+pub fn any_writes(device: Device, node: NodeId) -> bool {
     let mut tables = all().filter_map(Descriptors::of);
     tables.any(|it| it.links_to(node).any(|link| can_write(&link, device, node)))
 }
 
-pub(super) fn can_write(link: &Path, device: (u32, u32), node: NodeId) -> bool {
+pub(super) fn can_write(link: &Path, device: Device, node: NodeId) -> bool {
     is_writable(link) == Some(true) && baton_fuse::node_at(link, device) == Ok(Some(node))
 }
 
@@ -196,7 +201,7 @@ pub fn threads_that_work_apart() -> Vec<u32> {
 /// `may_be_ours` picks, since the others could lead to a file system that hangs. Each comes with whether it
 /// has lost its name in the kernel.
 pub fn working_directories(
-    device: (u32, u32),
+    device: Device,
     threads: Vec<u32>,
     may_be_ours: impl FnOnce(&FxHashSet<Name>) -> FxHashSet<Name>,
 ) -> Vec<(NodeId, bool)> {

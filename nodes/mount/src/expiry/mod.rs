@@ -83,7 +83,8 @@ impl Expiry {
     /// could not tell. Only a call that reached its file by no name can still be on an old node.
     pub async fn admit(
         &self,
-        (node, thread): (NodeId, u32),
+        node: NodeId,
+        thread: u32,
         operation: &Operation,
         began: Generation,
     ) -> Result<Admitted> {

@@ -27,8 +27,10 @@ impl TrueOffset {
     /// For a piece that has ended at `end`, and is about to succeed.
     pub async fn follow(
         self: &Arc<Self>,
-        (probe, node): (&InodeProbe, NodeId),
-        (piece, end): (&Piece, u64),
+        probe: &InodeProbe,
+        node: NodeId,
+        piece: &Piece,
+        end: u64,
     ) {
         // Otherwise an earlier call's offset could be set over this one's.
         if end == piece.bytes().end && Arc::strong_count(self) == 1 {

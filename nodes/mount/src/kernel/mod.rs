@@ -16,7 +16,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::{Attr, Client, Leased};
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, Timeouts, WriteBacks};
+use baton_fuse::{
+    Device, Errno, InodeProbe, Kernel, NodeId, Notice, Session, Timeouts, WriteBacks,
+};
 use baton_kernel_cache::duties;
 use baton_kernel_cache::{Ledger, MARGIN, Recall, RequestContext};
 use baton_net::activity::Activity;
@@ -52,7 +54,7 @@ pub struct Caches {
     this: Weak<Caches>,
 
     inodes_max: usize,
-    pub device: (u32, u32),
+    pub device: Device,
     pub kernel: Kernel,
     pub inode_probe: InodeProbe,
     write_backs: Option<Arc<WriteBacks>>,

@@ -47,7 +47,8 @@ impl Locks {
     /// Fails if the request, which is about `id`, is a change that a lost lock stops.
     pub async fn guard(
         &self,
-        (node, id): (NodeId, Id),
+        node: NodeId,
+        id: Id,
         caller: Caller,
         operation: &Operation,
     ) -> Result<()> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, Generation};
-use baton_fuse::{HandleId, NodeId};
+use baton_fuse::{Device, HandleId, NodeId};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::register::{Device, Entry, Place, Register, RegisterEstate, Slot, Standing};
+use super::register::{Entry, Place, Register, RegisterEstate, Slot, Standing};
 use super::roll::Roll;
 use super::spans::Spans;
 
@@ -331,8 +331,13 @@ mod tests {
     #[test]
     fn only_what_was_held_at_the_expiry_is_lost_and_only_until_it_is_given_up() {
         let folder = tempfile::tempdir().unwrap();
-        let holders =
-            Holders::new(Place::new(folder.path(), (0, 0), "/shows".as_ref(), 1, Machine(1)));
+        let holders = Holders::new(Place::new(
+            folder.path(),
+            Device::default(),
+            "/shows".as_ref(),
+            1,
+            Machine(1),
+        ));
         let (id, kind, mode) = (Id::ROOT.file(Ino(2)), LockKind::Range, LockMode::Exclusive);
         let lock = |owner, first, last| Lock { kind, mode, owner, pid: 1, first, last };
         let (node, handle) = (NodeId(2), HandleId(1));

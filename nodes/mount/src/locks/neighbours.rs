@@ -10,14 +10,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_client::Generation;
-use baton_fuse::Label;
+use baton_fuse::{Device, Label};
 use baton_net::clock::tick as now;
 use baton_protocol::{LockKind, Tick};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::register::{self, Device, Entry, Place, Reach, Standing};
+use super::register::{self, Entry, Place, Reach, Standing};
 use super::roll::Roll;
 use super::spans::Outline;
 use crate::caller::processes;
@@ -412,7 +412,7 @@ mod tests {
     fn the_locks_that_stood_when_a_mount_ended_stop_everybody_at_its_path_and_on_its_machine() {
         let folder = tempfile::tempdir().unwrap();
         let place = |minor, at: &str, of, on| {
-            Place::new(folder.path(), (0, minor), at.as_ref(), of, Machine(on))
+            Place::new(folder.path(), Device { major: 0, minor }, at.as_ref(), of, Machine(on))
         };
         let found_by = |at, of, on| Neighbours::new(place(1, at, of, on)).look(drop).pop();
         let mut first = with_an_exclusive_lock(place(0, "/shows", 1, 1));
@@ -446,8 +446,9 @@ mod tests {
             [[expires, ends], [ends, is_cleared], [is_written_off, expires], [is_cleared, ends]];
         for [first, then] in stories {
             let folder = tempfile::tempdir().unwrap();
-            let place =
-                |minor, at: &str| Place::new(folder.path(), (0, minor), at.as_ref(), 1, Machine(1));
+            let place = |minor, at: &str| {
+                Place::new(folder.path(), Device { major: 0, minor }, at.as_ref(), 1, Machine(1))
+            };
             let ours = Neighbours::new(place(1, "/other"));
             let mut theirs = with_an_exclusive_lock(place(0, "/shows"));
             assert!(!theirs.is_followed());

@@ -11,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use baton_client::Generation;
-use baton_fuse::{Label, NodeId};
+use baton_fuse::{Device, Label, NodeId};
 use baton_protocol::{Id, LockKind, Machine, Tick};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -32,8 +32,6 @@ const SLOT: usize = 128;
 const ID: usize = 96;
 /// A length that no slot has room for.
 const NO_ID: u8 = u8::MAX;
-
-pub type Device = (u32, u32);
 
 /// What makes other mounts' locks matter to a mount.
 #[derive(Clone)]
@@ -91,15 +89,14 @@ impl Place {
         fs::read_to_string(self.path(device, "label")).is_ok_and(|it| it == label.0.to_string())
     }
 
-    fn path(&self, (major, minor): Device, ending: &str) -> PathBuf {
-        self.folder.join(format!("{major}:{minor}.{ending}"))
+    fn path(&self, device: Device, ending: &str) -> PathBuf {
+        self.folder.join(format!("{device}.{ending}"))
     }
 }
 
 /// The device whose register this is.
 pub fn device_of(path: &Path) -> Option<Device> {
-    let (major, minor) = path.file_name()?.to_str()?.strip_suffix(".locks")?.split_once(':')?;
-    Some((major.parse().ok()?, minor.parse().ok()?))
+    Device::parse(path.file_name()?.to_str()?.strip_suffix(".locks")?)
 }
 
 /// The label of the mount whose register this is.

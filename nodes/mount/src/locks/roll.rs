@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
+use baton_fuse::Device;
 use baton_protocol::Id;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::register::{Device, Entry};
+use super::register::Entry;
 use super::spans::Spans;
 use crate::caller::mappers;
 use crate::caller::processes::{self, Descriptors};

@@ -14,7 +14,7 @@ use crate::owners::{Namer, for_user};
 use crate::squash::Squash;
 
 impl FileSystem {
-    /// This answer raises the kernel's size, so it follows any cut.
+    /// The answer to a write raises the kernel's size, so it first waits for any pending cut of that size.
     async fn wrote(&self, node: NodeId, end: u64, count: Option<usize>) -> Answer {
         self.caches.until_cut(node, end).await;
         Answer::Wrote { node, end, count }
@@ -58,21 +58,21 @@ impl FileSystem {
                 names.lookup(&context, caller, name(it)?).await.map(Answer::LookedUp)
             }
             Make { name: it, mode, umask, rdev } => names
-                .make((&context, caller), name(it)?, new(mode, rdev), umask)
+                .make(&context, caller, name(it)?, new(mode, rdev), umask)
                 .await
                 .map(Answer::Made),
             Symlink { name: it, target } => {
                 let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
-                names.make((&context, caller), name(it)?, link, 0).await.map(Answer::Made)
+                names.make(&context, caller, name(it)?, link, 0).await.map(Answer::Made)
             }
             Create { name: it, mode, umask, flags } => {
                 let (found, open) =
-                    names.create((&context, caller), name(it)?, new(mode, 0), umask, flags).await?;
+                    names.create(&context, caller, name(it)?, new(mode, 0), umask, flags).await?;
                 Box::pin(files.admit_opener(&open, caller)).await?;
                 Ok(Answer::Created(found, open))
             }
             Link { name: it, target } => {
-                let link = names.link((id, caller), name(it)?, target);
+                let link = names.link(id, caller, name(it)?, target);
                 for_user(namer(node), link).await.map(Answer::Made)
             }
             Unlink { name: ref it } | RemoveDir { name: ref it } => {

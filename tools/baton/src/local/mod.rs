@@ -152,10 +152,8 @@ impl Local {
 
     /// Reads the kernel's table, because touching a dead or frozen mount fails or hangs.
     pub fn is_mounted(&self, number: usize) -> bool {
-        let at = self.mountpoint(number).to_string_lossy().into_owned();
-        let at = at.replace('\\', "\\134").replace(' ', "\\040").replace('\t', "\\011");
-        let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
-        String::from_utf8_lossy(&table).lines().any(|line| line.split(' ').nth(4) == Some(&at))
+        let at = self.mountpoint(number);
+        baton_fuse::MountRow::all().is_ok_and(|rows| rows.iter().any(|it| it.point == at))
     }
 
     /// Ends the connection of a mount that has died with its watchdog. It stays in its place.

@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use baton_fuse::real_root;
+use baton_fuse::{Device, real_root};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, openat2, statx,
@@ -56,8 +56,7 @@ fn keep_note(mountpoint: &Path, notes: &Notes, watch: &Weak<()>) -> std::io::Res
     let (changes, mut noted) = (File::open("/proc/self/mountinfo")?, None);
     while watch.strong_count() > 0 {
         if let Ok(table) = Table::read() {
-            let device = notes.device();
-            let own = table.with_device(&device).find(|it| it.point() == mountpoint);
+            let own = table.with_device(notes.device()).find(|it| it.point() == mountpoint);
             let inner = own.map(|it| visible_in(&table, it));
             if let Some(inner) = inner.filter(|it| noted.as_ref() != Some(it)) {
                 notes.tell_of_inner(noted.insert(inner));
@@ -143,7 +142,8 @@ fn copy_of(mount: &Mount, table: &Table, spare: &Path) -> Option<OwnedFd> {
     let clone_at = |path: &Path| {
         let found = open(path).ok()?;
         let stat = cached(&found, StatxFlags::empty()).ok()?;
-        let is_right = format!("{}:{}", stat.stx_dev_major, stat.stx_dev_minor) == mount.device();
+        let is_right =
+            Device { major: stat.stx_dev_major, minor: stat.stx_dev_minor } == mount.device();
         is_right.then(|| clone(&found, OpenTreeFlags::empty()).ok())?
     };
     let by_another = |other: &Mount| {
@@ -154,7 +154,7 @@ fn copy_of(mount: &Mount, table: &Table, spare: &Path) -> Option<OwnedFd> {
         let (source, kind) = (mount.source(), OsStr::from_bytes(mount.kind()));
         let number = rustix::fs::stat(&source).ok()?.st_rdev;
         let (major, minor) = (rustix::fs::major(number), rustix::fs::minor(number));
-        (format!("{major}:{minor}") == mount.device()).then_some(())?;
+        (Device { major, minor } == mount.device()).then_some(())?;
         let again = |flags| rustix::mount::mount(&source, spare, kind, flags, None);
         again(MountFlags::empty()).or_else(|_| again(MountFlags::RDONLY)).ok()?;
         // One of batonfs then shows its hidden directory, in which no name may be looked up.
