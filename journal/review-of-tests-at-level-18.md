@@ -65,7 +65,7 @@ Each asserts something. The simulator's stories bound only virtual time.
 |---|---|---|
 | L1961, which is W1920 | A mirror with striped directories still had version 1. `baton restore` of `a07ead64` left them empty, verified the rest, and succeeded: 4 of 12 files came back | Fixed: such a mirror has version 2. The same trial now ends with a refusal |
 | W1960 | On a mount of wire 19, `rm -rf` of a striped directory succeeded and removed nothing. The refusal was `EINVAL`, which `rm -f` takes for a missing file | Fixed: it is `EACCES`, and the same `rm` now fails |
-| P1962 | `baton losses` failed just after a replacement had returned, once in six tries | Fixed. One that is asked during the replacement can still fail |
+| P1962 | `baton losses` failed just after a replacement had returned, once in six tries | Fixed. One that is asked during the replacement is put again to the new process ([P1962](bugs/P1962-losses-during-a-replacement.md)) |
 | P1963 | Beside servers of wire 19, `baton limit` timed out, and did not name `baton upgrade` | Fixed |
 | W1881 | `mount --replace` took any error of `statfs` for a dead mount, though a living one gives `EIO` while its store refuses it | Fixed, with a case that injects the error |
 

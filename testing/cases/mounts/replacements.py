@@ -1,5 +1,5 @@
 """`baton mount --replace`: another process goes on with the mount, and programs notice nothing."""
-import fcntl, itertools, mmap, os, shutil, signal, sqlite3, struct, subprocess, sys, time, traceback
+import fcntl, itertools, mmap, os, shutil, signal, socket, sqlite3, struct, subprocess, sys, time, traceback
 from harness import BATON, CLONE_NEWNS, MNT_DETACH, background, case, child, error_of, get, libc, put, run
 from helpers.commands import beside, content
 from helpers.constants import PAGE
@@ -33,6 +33,10 @@ def struck(c, how):
 
 def has_mail(pid):
     return any(f"pid={pid}," in it and it.split()[2] != "0" for it in subprocess.check_output(["ss", "-xpn"], text=True).splitlines())
+
+
+def is_unaccepted(pid):
+    return any(f"pid={pid}," in it and it.split()[7] == "0" for it in subprocess.check_output(["ss", "-xpn"], text=True).splitlines())
 
 
 def end(c, *names):
@@ -294,6 +298,20 @@ def loss_of_the_old_process_cannot_be_listed_or_accepted(c):
 @case(*ONE_SERVER, bug="P1962")
 def losses_cannot_be_listed_just_after_a_replacement(c):
     return not all(replace(c, f"new-{n % 2}") and run(BATON, "losses", c.a) == 0 for n in range(10)) and "`baton losses` has failed"
+
+
+@case(*ONE_SERVER, bug="P1962")
+def losses_cannot_be_listed_during_a_replacement(c):
+    """The old process takes one question at a time and waits for each, so the command's is still queued when it ends."""
+    device = os.stat(c.a).st_dev
+    name = f"baton/losses/{os.major(device)}:{os.minor(device)}"
+    silent = [socket.socket(socket.AF_UNIX) for _ in range(30)]
+    for it in silent:
+        it.connect("\0" + name)
+    command = subprocess.Popen([BATON, "losses", c.a])
+    assert wait_until(lambda: is_unaccepted(command.pid), 90), "the command has not connected"
+    replace(c)
+    return command.wait(90) != 0 and "`baton losses` has failed"
 
 
 @case(*ONE_SERVER, small="1G", bug="R1660")

@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use baton_client::{Client, Options, RealHost, RecordedLosses, Unstored};
@@ -40,6 +40,8 @@ const HOLDS_PATIENCE: Duration = Duration::from_secs(25);
 const PATHS_PATIENCE: Duration = Duration::from_secs(20);
 /// A report must come even when some servers are down.
 const LEAVING: Duration = Duration::from_millis(500);
+/// For so long after a question has met no answer, a process that replaces the mount's may yet begin to listen.
+const HEIR_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// List the files that lack a write which some mount has lost, or that this one is keeping for want of room,
@@ -117,6 +119,16 @@ impl std::fmt::Display for UnclearPath {
     }
 }
 
+/// Nobody listens for the mount, or its process has hung up.
+#[derive(Clone, Copy, Debug)]
+struct NoAnswer(&'static str);
+
+impl std::fmt::Display for NoAnswer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
 pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
     match report(path.clone(), acknowledge, &output).await {
         Err(error) if error.is::<UnclearPath>() => {
@@ -164,7 +176,8 @@ async fn accept(path: &Path) -> anyhow::Result<Vec<File>> {
 
 /// The names of a mount's files whose writes it is keeping, and of those whose writes it has lost.
 pub async fn kept_and_lost(mountpoint: &Path) -> anyhow::Result<[Vec<String>; 2]> {
-    let files = ask(mountpoint, false).await?;
+    let files =
+        ask_once(mountpoint, false, Subject::OwnWrites, |it: &mut File| &mut it.path).await?;
     let name = |file: &File| file.path.clone().unwrap_or_else(|| file.id.clone());
     Ok([State::Kept, State::Lost]
         .map(|state| files.iter().filter(|it| it.state == state).map(name).collect()))
@@ -174,7 +187,28 @@ async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
     ask_about(path, acknowledge, Subject::OwnWrites, |it: &mut File| &mut it.path).await
 }
 
+/// A process that is being replaced leaves its questions unanswered, so they are put again to its heir.
 async fn ask_about<T: DeserializeOwned>(
+    path: &Path,
+    acknowledge: bool,
+    subject: Subject,
+    path_of: fn(&mut T) -> &mut Option<String>,
+) -> anyhow::Result<Vec<T>> {
+    let mut first_failure = None;
+    loop {
+        match ask_once(path, acknowledge, subject, path_of).await {
+            Err(error)
+                if error.is::<NoAnswer>()
+                    && first_failure.get_or_insert_with(Instant::now).elapsed() < HEIR_PATIENCE =>
+            {
+                sleep(PAUSE).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn ask_once<T: DeserializeOwned>(
     path: &Path,
     acknowledge: bool,
     subject: Subject,
@@ -183,15 +217,17 @@ async fn ask_about<T: DeserializeOwned>(
     let Landing { mount, identity, hint, names, .. } = Landing::of(path)?
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
     let stream = connect(&mount).await;
-    let mut stream =
-        stream.context("the mount's process does not answer; is it in this network namespace?")?;
+    let mut stream = stream.context(NoAnswer(
+        "the mount's process does not answer; is it in this network namespace?",
+    ))?;
     let start = PathBuf::from_iter(mount.top().iter().chain(&hint));
     let below = PathBuf::from_iter(start.iter().chain(names.iter().map(|it| &**it)));
     let [start, below] = [start, below].map(|it| it.into_os_string().into_encoded_bytes());
     let ino = if let Identity::Below(_, ino) = identity { Some(ino) } else { None };
     let (of_others, of_locks) = (subject == Subject::OthersWrites, subject == Subject::Locks);
     let question = Question { below, start: Some((start, ino)), acknowledge, of_others, of_locks };
-    let refusal = "the mount gave no answer; only root and the user who mounted it may ask";
+    let refusal =
+        NoAnswer("the mount gave no answer; only root and the user who mounted it may ask");
     let mut answer = Vec::new();
     let exchange = async {
         stream.write_all(&serde_json::to_vec(&question)?).await?;
@@ -207,7 +243,7 @@ async fn ask_about<T: DeserializeOwned>(
         .into_iter()
         .map(serde_json::from_value)
         .filter(|it| it.is_ok() || subject != Subject::Locks);
-    let mut files = files.collect::<Result<Vec<T>, _>>().context(refusal)?;
+    let mut files = files.collect::<Result<Vec<T>, _>>().context(refusal.0)?;
     for path in files.iter_mut().flat_map(path_of) {
         *path = mount.show(path.as_ref()).map_or(path.clone(), |it| it.display().to_string());
     }
