@@ -8,7 +8,7 @@ from helpers.processes import has_ended, wait_until, wait_until_held_up
 from helpers.rings import RWF_NOAPPEND, ring_write
 
 PROMISE = "N91"
-MIB = 1 << 20
+MIB, SYS_WRITE = 1 << 20, 1
 
 
 @case(*IN_MEMORY, small="1G", bug="W301")
@@ -33,12 +33,17 @@ def append_of_a_changing_buffer_is_made_twice(c):
             return f"ten appends by {name} returned {written} bytes in all, but the file has {size}"
 
 
+def write_alike(fd, buffer):
+    """Every register is set, so that two such calls look the same in `/proc`."""
+    return libc.syscall(SYS_WRITE, *map(ctypes.c_long, (fd, address_of(buffer), len(buffer), 0, 0, 0)))
+
+
 def appends_of_which_one_loses_its_buffer(c, name, *later):
     """The first one's second half is protected while its first piece waits for the server. Returns their counts, and the file."""
     put(c.b + name, b"")
     fd, buffer, counts = os.open(c.a + name, os.O_WRONLY | os.O_APPEND), mmap.mmap(-1, 4 * MIB), []
     c.signal("server-0", signal.SIGSTOP)
-    append = background(lambda: counts.extend(os.write(fd, it) for it in (buffer, *later)))
+    append = background(lambda: counts.extend(it(fd, buffer) for it in (write_alike, *later)))
     # The buffer has no pages until it is read, and only the mount reads ahead of the first piece.
     wait_until(lambda: cached_pages(buffer) == len(buffer) // PAGE)
     assert libc.mprotect(ctypes.c_void_p(address_of(buffer) + 2 * MIB), ctypes.c_size_t(PAGE), 0) == 0
@@ -55,12 +60,17 @@ def append_whose_buffer_goes_away_adds_less_than_it_returns(c):
         return f"an append returned {count}, and added {len(log)} bytes, or wrong ones"
 
 
-@case("--servers", "1", bug="L2140", promise="B16", fails="always")
+@case("--servers", "1", bug="L2140", promise="B16")
 def append_after_one_whose_buffer_went_away_is_lost(c):
     """It must come before the mount has learnt that the first has ended, so the mount's threads for that are held."""
-    for n in range(10):
-        counts, log = with_late_notices(c, 2, appends_of_which_one_loses_its_buffer, c, f"/{n}", b"next")
-        if log.lstrip(b"\0") != b"next":
+
+    def again(fd, buffer):
+        buffer[:4] = b"next"
+        return write_alike(fd, buffer)
+
+    for n, (append, added) in enumerate([(lambda fd, _: os.write(fd, b"next"), b"next")] * 10 + [(again, b"next".ljust(2 * MIB, b"\0"))] * 3):
+        counts, log = with_late_notices(c, 2, appends_of_which_one_loses_its_buffer, c, f"/{n}", append)
+        if log.lstrip(b"\0") != added:
             return f"two appends returned {counts} and were synced, and left {len(log)} bytes that end in {log[-4:]}"
 
 

@@ -34,6 +34,22 @@ pub struct Writer {
     call: Option<SystemCall>,
 }
 
+/// Tells one of a thread's writes from its next, even if that has the same arguments.
+#[derive(Clone, Copy)]
+pub struct WriteId {
+    call: Option<SystemCall>,
+    /// How many writes the thread has finished. `None` if the kernel does not count them.
+    earlier_writes: Option<u64>,
+}
+
+impl WriteId {
+    /// A look that has failed shows no difference, since the rest of one call would then be written twice.
+    pub fn differs_from(self, other: WriteId) -> bool {
+        self.call.zip(other.call).is_some_and(|(a, b)| a != b)
+            || self.earlier_writes.zip(other.earlier_writes).is_some_and(|(a, b)| a != b)
+    }
+}
+
 /// What a write's own flags say, which override its descriptor's `O_APPEND`.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Appending {
@@ -59,6 +75,12 @@ impl Writer {
         let call = system_call(thread).await;
         let call = call.filter(|it| !is_of_a_ring && it.number != libc::SYS_io_uring_enter);
         Writer { thread, call }
+    }
+
+    pub fn id(self) -> WriteId {
+        let counts = processes::read_about(self.thread, "io");
+        let count = |it: &str| it.lines().find_map(|it| it.strip_prefix("syscw: ")?.parse().ok());
+        WriteId { call: self.call, earlier_writes: counts.as_deref().and_then(count) }
     }
 
     pub fn may_be_a_ring(self) -> bool {

@@ -3,6 +3,7 @@
 //!
 //! No piece is marked as the last. But the call has the inode's lock throughout, so it has ended once somebody
 //! else has had that lock. Until then its thread's piece at the next offset counts as the call's next.
+//! But no piece is answered from what has landed already if its thread has gone on to another call.
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
 use super::{Files, OpenFile};
+use crate::caller::{WriteId, Writer};
 use crate::convert::{Failure, Result};
 use crate::kernel::Caches;
 
@@ -51,6 +53,7 @@ pub(super) struct Cut {
 
 /// What has landed with a call's first piece, and is yet to be answered for.
 pub(super) struct Rest {
+    pub of: WriteId,
     pub landed: Range<u64>,
     /// Why no more has.
     pub failure: Option<Failure>,
@@ -94,9 +97,19 @@ impl LongAppends {
         if gives_a_turn {
             give_a_turn(&open.file).await;
         }
+        // Linux may have cut the call short, and then its thread's next append has this very offset.
+        let landed_for = self.calls.lock().get(&node)?.newest.rest.lock().as_ref().map(|it| it.of);
+        let is_of_another_call = match landed_for {
+            Some(write) => {
+                write.differs_from(Writer::of(piece.caller.thread, piece.flags).await.id())
+            }
+            None => false,
+        };
         let mut calls = self.calls.lock();
         let mut call = calls.remove(&node)?;
-        if (call.newest.thread, call.newest.offset) != (piece.caller.thread, piece.offset) {
+        if is_of_another_call
+            || (call.newest.thread, call.newest.offset) != (piece.caller.thread, piece.offset)
+        {
             return None;
         } else if gives_a_turn {
             call.turn_is_due = Instant::now() + TURN_EVERY;

@@ -48,13 +48,13 @@ impl Plan {
     /// What has become of a piece of this length, if it was brought along by the first.
     fn take_landed(&mut self, len: u64) -> Option<Result<Range<u64>>> {
         let mut rest = self.cut.as_ref()?.rest.lock();
-        let Rest { landed, failure } = rest.take()?;
+        let Rest { of, landed, failure } = rest.take()?;
         if landed.is_empty() {
             return failure.map(Err);
         }
         let end = landed.start + len;
         self.may_go_on = end < landed.end || end == landed.end && failure.is_some();
-        *rest = self.may_go_on.then_some(Rest { landed: end..landed.end, failure });
+        *rest = self.may_go_on.then_some(Rest { of, landed: end..landed.end, failure });
         Some(Ok(landed.start..end.min(landed.end)))
     }
 }
@@ -142,11 +142,11 @@ impl Files {
             *plan = self.ask_for_plan(open, piece, plan.cut.clone()).await?;
         }
         if plan.may_go_on && plan.cut.is_none() {
-            let writer = Writer::of(caller.thread, piece.flags);
             if plan.place == Place::End
-                && let Some(whole) = writer.await.whole(piece, WHOLE_APPEND_MAX).await?
+                && let writer = Writer::of(caller.thread, piece.flags).await
+                && let Some(whole) = writer.whole(piece, WHOLE_APPEND_MAX).await?
             {
-                return self.append_whole(open, (piece, whole), plan).await;
+                return self.append_whole(open, piece, writer, whole, plan).await;
             }
             plan.cut = Some(self.begin_long_append(open, piece).await?);
         }
@@ -172,7 +172,9 @@ impl Files {
     async fn append_whole(
         &self,
         open: &OpenFile,
-        (piece, mut whole): (&Piece, Bytes),
+        piece: &Piece,
+        writer: Writer,
+        mut whole: Bytes,
         plan: &mut Plan,
     ) -> Result<Range<u64>> {
         let (len, part_max) = (piece.data.len(), FLUSH_INLINE_MAX as usize);
@@ -182,18 +184,17 @@ impl Files {
             OptionFuture::from(has_parts.then(|| open.file.cover_pages())).await.transpose()?;
         let first = whole.split_to(if has_parts { len } else { whole.len() });
         let start = open.file.append(first.clone()).await?;
-        let mut rest =
-            Rest { landed: start + len as u64..start + first.len() as u64, failure: None };
-        while !whole.is_empty() && rest.failure.is_none() {
+        let (mut landed, mut failure) = (start + len as u64..start + first.len() as u64, None);
+        while !whole.is_empty() && failure.is_none() {
             let part = whole.split_to(whole.len().min(part_max));
             match open.file.append(part.clone()).await {
-                Ok(_) => rest.landed.end += part.len() as u64,
-                Err(why) => rest.failure = Some(why.into()),
+                Ok(_) => landed.end += part.len() as u64,
+                Err(why) => failure = Some(why.into()),
             }
         }
         if plan.may_go_on {
             *plan.cut.insert(self.long_appends.begin(open.node, piece, None)).rest.lock() =
-                Some(rest);
+                Some(Rest { of: writer.id(), landed, failure });
         }
         Ok(start..start + len as u64)
     }
