@@ -12,6 +12,8 @@ The table has no totals, since every new case would change those, and any two ch
 ## Cases that may fail or pass
 A release build has no pause points, so all these are made from outside. Each changed case ran at least 20 times, several side by side on three cores of a machine at a load of 200 to 300. None ran on a quiet machine.
 
+Twenty-one cases changed, although the subject of their commit says twenty-three.
+
 | Case of | What it took | Now |
 |---|---|---|
 | H54, H114, H117, H207, H224, K62, P605, U31, U35, W108, H9's replay, and W4's traced append | Nothing. They had been marked out of caution | Always fails |
@@ -37,7 +39,7 @@ These stay as they were:
 **H92.** Its cases had gone from a bound of 2 s to long leases and 28 s, which missed a shorter stall. They stay, and two more have the old leases, load and bound. Those go by a clock that takes off all the time that any thread of the cluster or the case has waited for a processor.
 We turned down counting a bystander's calls, since a stall of the whole mount would stop that clock too.
 
-The price is that a busy machine sees less. At a load of 320 the clock ran backward under the load, and a planted freeze of 3.5 s was seen in one run of three. Even there no call took a second by the wall, in three runs. We had no build from before the fix at hand.
+The price is that a busy machine sees less. At a load of 320 the clock ran backward under the load, and a planted freeze of 3.5 s was seen in one run of three. At a load of about 200, no call took even a second by the wall in 48 runs, so we expect a quiet machine to keep the bound too. We had no build from before the fix at hand.
 
 **Floods.** A renewal had to take under a second, and once took 1.2 s on a busy machine. It now may wait for under a second of the server's processor time, which on a quiet machine is no more. It waits for about 30 ms. With 1.2 s of work planted in one renewal, the test failed.
 It no longer sees a server that sleeps for a second. Counting the floods' answers would have missed work for the flood that reads none.
