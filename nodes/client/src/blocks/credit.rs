@@ -14,12 +14,14 @@ const CACHE_SHARE: usize = 3;
 const CACHE_MIN: usize = 16 << 20;
 /// More would stand in the way of what a reader is waiting for.
 pub(crate) const BYTES_IN_FLIGHT: u32 = 2 * SMALL_BLOCK;
+/// Longer than a render node computes between its bursts of reads.
+const CROWD_MEMORY: Duration = Duration::from_secs(300);
 
 pub(crate) struct Credit {
     bytes: Mutex<usize>,
     limit: usize,
     pub in_flight: Semaphore,
-    pub crowd_is_forgotten: Mutex<Tick>,
+    crowd_is_forgotten: Mutex<Tick>,
     /// The shortest wait for a layout so far.
     pub round_trip: Mutex<Option<Duration>>,
 }
@@ -39,6 +41,17 @@ impl Credit {
     /// It earns only what it has cost. With more, guesses that are mostly wrong would go on for ever.
     pub fn guess_was_used(&self, block: Block) {
         self.earn(block.len as usize);
+    }
+
+    /// What is earned while a crowd is remembered is kept, since one large copy can crowd a gateway again and again.
+    pub fn hear_of_a_crowd(&self, now: Tick) {
+        if std::mem::replace(&mut *self.crowd_is_forgotten.lock(), now + CROWD_MEMORY) <= now {
+            *self.bytes.lock() = 0;
+        }
+    }
+
+    pub fn remembers_a_crowd(&self, now: Tick) -> bool {
+        now < *self.crowd_is_forgotten.lock()
     }
 
     pub fn earn(&self, more: usize) {

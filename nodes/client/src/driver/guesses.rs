@@ -4,8 +4,8 @@
 //! in each directory wastes little, and one that reads most of them soon waits no more.
 //!
 //! Nothing is guessed while a gateway is crowded. But thousands of clients that begin again as soon as it is not
-//! keep it just so. Hence for long after a crowd, only a reader that takes a larger file whole is sent others of
-//! that size. See `journal/guesses-in-a-crowd.md`.
+//! keep it just so. Hence a crowd takes the credit away, and for long afterwards a wait earns less, and only a
+//! reader that takes a larger file whole is sent others of that size. See `journal/guesses-in-a-crowd.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,13 +22,13 @@ use crate::blocks::{BYTES_IN_FLIGHT, Block, SMALL_BLOCK, Stripe};
 pub(crate) const TINY_FILE: u64 = 2 * block::STRIPE;
 /// A wait is taken to cost as much as fetching this.
 const WAIT_BYTES: usize = 256 << 10;
+/// What a wait earns after a crowd, when bytes are dear.
+const WAIT_BYTES_AFTER_A_CROWD: usize = 64 << 10;
 const BLOCKS_IN_FLIGHT: u32 = 16;
 /// One wait leads to no more guesses than this.
 const BLOCKS_MAX: usize = 1024;
 /// A guess that takes this long shows a busy gateway or a thin link. Those of other directories then stop.
 const SLOW: Duration = Duration::from_millis(50);
-/// Longer than a render node computes between its bursts of reads.
-const CROWD_MEMORY: Duration = Duration::from_secs(300);
 /// What a shard can send of small files' data in four microseconds. So a guess of four round trips counts as cheap.
 const CHEAP_BYTES_PER_MICROSECOND: u64 = 400;
 
@@ -36,14 +36,14 @@ impl Driver {
     fn is_crowded(&self) -> bool {
         let is_crowded = self.host.is_crowded();
         if is_crowded {
-            *self.blocks.credit.crowd_is_forgotten.lock() = self.host.now() + CROWD_MEMORY;
+            self.blocks.credit.hear_of_a_crowd(self.host.now());
         }
         is_crowded
     }
 
     /// Whether no gateway has been crowded lately, as far as this client's readers have heard.
     pub fn has_bandwidth_to_spare(&self) -> bool {
-        !self.is_crowded() && self.host.now() >= *self.blocks.credit.crowd_is_forgotten.lock()
+        !self.is_crowded() && !self.blocks.credit.remembers_a_crowd(self.host.now())
     }
 
     /// A reader is about to wait for a small file's data. Returns whether its neighbours' is to come along.
@@ -68,7 +68,8 @@ impl Driver {
         if self.is_crowded() {
             return;
         }
-        self.blocks.credit.earn(WAIT_BYTES);
+        let is_lavish = self.has_bandwidth_to_spare();
+        self.blocks.credit.earn(if is_lavish { WAIT_BYTES } else { WAIT_BYTES_AFTER_A_CROWD });
         let (driver, listings) = (self.clone(), self.with(|core| core.had_to_fetch(file, files)));
         if listings.is_empty() {
             return;
