@@ -8,11 +8,14 @@
 
 **The rule.** A piece may be answered from bytes that have landed only if it belongs to the call that brought them.
 
-**Fix.** With those bytes the mount notes the thread's system call and its count of finished writes, `syscw` in `/proc/TID/io`. It compares both at each later piece, and a difference makes the piece a new append. That costs two small reads for each MiB of a long append; we did not time it.
+**Fix.** With those bytes the mount notes the thread's count of finished writes, `syscw` in `/proc/TID/io`. A later piece is answered from them only if the count is the same. If it has risen, the piece is a new append. That costs one small read for each MiB of a long append; we did not time it.
 
-The arguments alone would miss a thread that repeats its call with new bytes in the same buffer. To compare the bytes would bring W301 back.
+Only `write`, `writev` and their `p` forms bring their rest along, and the end of each raises the count, whether it succeeds, comes short or fails. So the kind of the next call does not matter, though `io_submit` and io_uring are not counted.
 
-**What is left.** A look that fails shows no difference, since otherwise any long append could be made twice in part. So the loss remains if the mount can read neither file at that moment, or if the call is repeated exactly under a kernel built without `CONFIG_TASK_IO_ACCOUNTING`.
-A program that goes on with the rest of its buffer now always adds that twice, which the manual allows. Before, that depended on the same race.
+If the count cannot be read at the first piece, as under a kernel without `CONFIG_TASK_IO_ACCOUNTING`, the append is made piece by piece, with the costs that W301 lists. If it cannot be read at a later one, that piece fails. A new call then gets `EINTR`, and the old one returns less than it has added. No case shows these two paths.
+
+A program that goes on with the rest of its buffer after a short count now always adds that twice, which the manual allows. Before, that depended on the same race.
+
+**What failed.** The first fix also compared the call's arguments, and took a look that failed for no difference. That turned a doubt into a success. The arguments alone would miss a call that is repeated with new bytes in the same buffer, and to compare the bytes would bring W301 back.
 
 **Tests.** The case `append_after_one_whose_buffer_went_away_is_lost`, which holds the mount's threads that wait for the lock. Its last rounds repeat the call with the same arguments.

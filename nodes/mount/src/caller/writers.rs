@@ -34,19 +34,16 @@ pub struct Writer {
     call: Option<SystemCall>,
 }
 
-/// Tells one of a thread's writes from its next, even if that has the same arguments.
-#[derive(Clone, Copy)]
-pub struct WriteId {
-    call: Option<SystemCall>,
-    /// How many writes the thread has finished. `None` if the kernel does not count them.
-    earlier_writes: Option<u64>,
-}
+/// Tells a thread's `write`, or a call of that family, from whatever the thread does after it. This is the number
+/// of such calls that it has finished, which rises however each ends.
+#[derive(Clone, Copy, PartialEq)]
+pub struct WriteId(u64);
 
 impl WriteId {
-    /// A look that has failed shows no difference, since the rest of one call would then be written twice.
-    pub fn differs_from(self, other: WriteId) -> bool {
-        self.call.zip(other.call).is_some_and(|(a, b)| a != b)
-            || self.earlier_writes.zip(other.earlier_writes).is_some_and(|(a, b)| a != b)
+    /// `None` if we cannot look, or the kernel does not count.
+    pub fn of(thread: u32) -> Option<WriteId> {
+        let counts = processes::read_about(thread, "io")?;
+        counts.lines().find_map(|it| it.strip_prefix("syscw: ")?.parse().ok()).map(WriteId)
     }
 }
 
@@ -75,12 +72,6 @@ impl Writer {
         let call = system_call(thread).await;
         let call = call.filter(|it| !is_of_a_ring && it.number != libc::SYS_io_uring_enter);
         Writer { thread, call }
-    }
-
-    pub fn id(self) -> WriteId {
-        let counts = processes::read_about(self.thread, "io");
-        let count = |it: &str| it.lines().find_map(|it| it.strip_prefix("syscw: ")?.parse().ok());
-        WriteId { call: self.call, earlier_writes: counts.as_deref().and_then(count) }
     }
 
     pub fn may_be_a_ring(self) -> bool {

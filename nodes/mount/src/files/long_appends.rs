@@ -3,7 +3,7 @@
 //!
 //! No piece is marked as the last. But the call has the inode's lock throughout, so it has ended once somebody
 //! else has had that lock. Until then its thread's piece at the next offset counts as the call's next.
-//! But no piece is answered from what has landed already if its thread has gone on to another call.
+//! But a piece is answered from what has landed already only if its thread is seen to be still in that call.
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_client::File;
-use baton_fuse::{NodeId, Piece};
+use baton_fuse::{Errno, NodeId, Piece};
 use baton_kernel_cache::duties::Driver;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
 use super::{Files, OpenFile};
-use crate::caller::{WriteId, Writer};
+use crate::caller::WriteId;
 use crate::convert::{Failure, Result};
 use crate::kernel::Caches;
 
@@ -90,33 +90,42 @@ impl LongAppends {
         self.wait_for_end(self.calls.lock().entry(node).insert_entry(call).get())
     }
 
-    /// `None` unless the piece goes on with such a call.
-    pub async fn resume(self: &Arc<Self>, open: &OpenFile, piece: &Piece) -> Option<Arc<Cut>> {
-        let (node, is_due) = (open.node, self.calls.lock().get(&open.node)?.turn_is_due);
+    /// `None` unless the piece goes on with such a call. Fails if its bytes may have landed already, and may not.
+    pub async fn resume(
+        self: &Arc<Self>,
+        open: &OpenFile,
+        piece: &Piece,
+    ) -> Result<Option<Arc<Cut>>> {
+        let (node, thread) = (open.node, piece.caller.thread);
+        let Some((is_due, has_landed)) = self
+            .calls
+            .lock()
+            .get(&node)
+            .map(|it| (it.turn_is_due, it.newest.rest.lock().is_some()))
+        else {
+            return Ok(None);
+        };
         let gives_a_turn = is_due <= Instant::now();
         if gives_a_turn {
             give_a_turn(&open.file).await;
         }
-        // Linux may have cut the call short, and then its thread's next append has this very offset.
-        let landed_for = self.calls.lock().get(&node)?.newest.rest.lock().as_ref().map(|it| it.of);
-        let is_of_another_call = match landed_for {
-            Some(write) => {
-                write.differs_from(Writer::of(piece.caller.thread, piece.flags).await.id())
-            }
-            None => false,
-        };
+        let write = has_landed.then(|| WriteId::of(thread)).flatten();
         let mut calls = self.calls.lock();
-        let mut call = calls.remove(&node)?;
-        if is_of_another_call
-            || (call.newest.thread, call.newest.offset) != (piece.caller.thread, piece.offset)
-        {
-            return None;
+        let Some(mut call) = calls.remove(&node) else { return Ok(None) };
+        if (call.newest.thread, call.newest.offset) != (thread, piece.offset) {
+            return Ok(None);
         } else if gives_a_turn {
             call.turn_is_due = Instant::now() + TURN_EVERY;
         }
         let rest = call.newest.rest.lock().take();
+        // Linux may have cut the call short, and then its thread's next append has this very offset.
+        if let Some(rest) = &rest
+            && rest.of != write.ok_or(Errno::INTR)?
+        {
+            return Ok(None);
+        }
         call.newest = Cut::after(node, piece, rest);
-        Some(self.wait_for_end(calls.entry(node).or_insert(call)))
+        Ok(Some(self.wait_for_end(calls.entry(node).or_insert(call))))
     }
 
     /// Only a wait that began under the newest piece proves anything. An older one may have had the lock before the call.

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::catch_up::CORRECTION_PATIENCE;
 use super::long_appends::{Cut, Rest};
 use super::{Files, OpenFile, Piece};
-use crate::caller::{Appending, Writer, may_be_cut};
+use crate::caller::{Appending, WriteId, Writer, may_be_cut};
 use crate::convert::Result;
 
 /// An append of up to this much is made at its first piece.
@@ -66,7 +66,7 @@ fn is_by_an_appender(piece: &Piece) -> bool {
 impl Files {
     /// The caller is asked unless its flags could make no difference.
     pub(super) async fn plan_piece(&self, open: &OpenFile, piece: &Piece) -> Result<Plan> {
-        let cut = self.long_appends.resume(open, piece).await;
+        let cut = self.long_appends.resume(open, piece).await?;
         let plan = match open.file.ends_at(piece.offset).filter(|_| !may_be_cut(piece)) {
             Some(tenure) => Plan { place: Place::Both(tenure), may_go_on: false, cut },
             None => self.ask_for_plan(open, piece, cut).await?,
@@ -143,10 +143,11 @@ impl Files {
         }
         if plan.may_go_on && plan.cut.is_none() {
             if plan.place == Place::End
+                && let Some(id) = WriteId::of(caller.thread)
                 && let writer = Writer::of(caller.thread, piece.flags).await
                 && let Some(whole) = writer.whole(piece, WHOLE_APPEND_MAX).await?
             {
-                return self.append_whole(open, piece, writer, whole, plan).await;
+                return self.append_whole(open, piece, id, whole, plan).await;
             }
             plan.cut = Some(self.begin_long_append(open, piece).await?);
         }
@@ -173,7 +174,7 @@ impl Files {
         &self,
         open: &OpenFile,
         piece: &Piece,
-        writer: Writer,
+        of: WriteId,
         mut whole: Bytes,
         plan: &mut Plan,
     ) -> Result<Range<u64>> {
@@ -194,7 +195,7 @@ impl Files {
         }
         if plan.may_go_on {
             *plan.cut.insert(self.long_appends.begin(open.node, piece, None)).rest.lock() =
-                Some(Rest { of: writer.id(), landed, failure });
+                Some(Rest { of, landed, failure });
         }
         Ok(start..start + len as u64)
     }
