@@ -19,7 +19,7 @@ use super::host::SimulatedHost;
 use super::kernel::Kernel;
 use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told};
 use crate::trace;
-use crate::world::{Machine, Pid, Task, moment, ms, sleep, world};
+use crate::world::{Machine, Pid, Task, carried, moment, ms, sleep, world};
 
 /// The user and the first group of what a squashed client makes. The history has that group as 0.
 const SQUASHED: u32 = u32::MAX;
@@ -81,7 +81,7 @@ impl Actor {
         let estate = loop {
             self.client.come_to_rest();
             match self.client.bequeath(self.client.generation(), &handles, |estate, _| estate) {
-                Some(estate) => break estate,
+                Some(estate) => break carried(&estate),
                 None => sleep(ms(1)).await,
             }
         };

@@ -98,10 +98,13 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let end = LinkEnd { client, down, breakers: Breakers([up_breaker, down_breaker]) };
     host.links.borrow_mut().insert(link, end);
 
-    let send = move |message: ToShard| {
+    let send = move |mut message: ToShard| {
         pid.is_alive() && {
             trace!(pid.machine(), "-> s{shard} {message:?}");
             let verdict = world().rules.judge(Traffic::Up { client, shard, message: &message });
+            if let ToShard::Request(request) = &mut message {
+                request.op.fit_to_wire(wire);
+            }
             up.send(message, verdict)
         }
     };

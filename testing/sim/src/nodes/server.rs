@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use super::Cluster;
 use super::shard::Running;
 use crate::trace;
-use crate::world::{Machine, Net, Pid, Store, Verdict, now, within, world};
+use crate::world::{Machine, Net, Pid, Store, Verdict, carried, now, within, world};
 
 #[derive(Clone)]
 pub struct Server {
@@ -126,7 +126,7 @@ impl Driver {
                 for to in self.cluster.shards().filter(|to| *to != from) {
                     let (peer, there) =
                         (self.cluster.server(to.0.into()), Machine::Server(to.0.into()));
-                    let (me, heartbeat) = (self.me.clone(), heartbeat.clone());
+                    let (me, heartbeat) = (self.me.clone(), carried(&heartbeat));
                     Net::datagram(here, there, Verdict::Pass, move || match peer {
                         Some(peer) => peer.tell(Input::Heartbeat { from, heartbeat }),
                         None if world().net.reaches(there, here) => me.tell(Input::Refused(to)),

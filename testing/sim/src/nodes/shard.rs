@@ -16,7 +16,7 @@ use super::Cluster;
 use super::keeper::Connection;
 use super::link::LinkEnd;
 use crate::trace;
-use crate::world::{Machine, Net, Pid, Room, Store, Traffic, now, sleep, within, world};
+use crate::world::{Machine, Net, Pid, Room, Store, Traffic, carried, now, sleep, within, world};
 
 /// A shard with at most this many clients, capabilities, holds and dirty KiB is always checked.
 const ALWAYS_CHECKED: u64 = 500;
@@ -185,7 +185,7 @@ impl Running {
                 }
                 let verdict = world().rules.judge(Traffic::Peer { from: shard, to });
                 for host in cluster.hosts(to) {
-                    let (message, there) = (message.clone(), host.pid.machine());
+                    let (message, there) = (carried(&message), host.pid.machine());
                     let deliver = move || host.tell(Input::Peer { from: shard, message });
                     Net::datagram(machine, there, verdict.clone(), deliver);
                 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 pub use dice::Dice;
 pub use executor::{Sleep, sleep, sleep_until, within};
 use futures::FutureExt;
-pub use net::{Inlet, Net, Weather};
+pub use net::{Inlet, Net, Weather, carried};
 pub use process::{DRIFT_MAX, Machine, Pid, Task, true_time};
 pub use rules::{Gate, Rule, Rules, Traffic, Verdict};
 pub use store::{Refusing, Room, Store, is_of_log};

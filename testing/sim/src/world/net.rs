@@ -4,9 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_protocol::codec;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{AbortHandle, abortable};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{Machine, Pid, Rules, Verdict, now, sleep, sleep_until, world};
 
@@ -60,11 +63,18 @@ pub struct Inlet<T> {
     queue: mpsc::UnboundedSender<(Duration, Verdict, T)>,
 }
 
-impl<T> Inlet<T> {
+/// What arrives of a message, which is only what its encoding has.
+pub fn carried<T: Serialize + DeserializeOwned>(message: &T) -> T {
+    let undecodable = |why| panic!("a {} has arrived, but {why}", std::any::type_name::<T>());
+    codec::decode(&codec::encode(message)).unwrap_or_else(undecodable)
+}
+
+impl<T: Serialize + DeserializeOwned> Inlet<T> {
     /// False once the pipe is broken.
     pub fn send(&self, message: T, verdict: Verdict) -> bool {
         let arrival = now() + world().net.delay(self.from.machine(), self.to);
-        self.from.is_alive() && self.queue.unbounded_send((arrival, verdict, message)).is_ok()
+        self.from.is_alive()
+            && self.queue.unbounded_send((arrival, verdict, carried(&message))).is_ok()
     }
 }
 
