@@ -23,7 +23,7 @@ mod takeover;
 use std::time::Duration;
 
 use baton_log::{Answer, Event, Log, Output, Progress, Tag};
-use baton_protocol::Tick;
+use baton_protocol::{Level, Tick};
 use bytes::Bytes;
 
 use self::context::{Context, MISSING};
@@ -65,6 +65,11 @@ impl Replicated {
             fence: None,
             progress: Progress::default(),
         }
+    }
+
+    /// The next index and the next run are stored at this level, so that an upgrade needs no restart.
+    pub fn raise_level(&mut self, level: Level) {
+        self.cx.setup.level = self.cx.setup.level.max(level);
     }
 
     /// The index comes to name these by one swap for each keeper that is added or removed.

@@ -134,6 +134,7 @@ impl ReplicatedLog {
         call: impl FnOnce(&mut Replicated, &mut Vec<Output>) -> T,
     ) -> T {
         let mut out = Vec::new();
+        self.core.raise_level(io.level());
         let result = call(&mut self.core, &mut out);
         let purpose = |tag| Purpose::Log(LogIo::Replicated(tag));
         for output in out {
