@@ -9,12 +9,12 @@ The verdicts are **as strict**, **looser by decision**, where the product's rule
 
 | Test or judge | Why | State |
 |---|---|---|
-| The simulator's stalled importer | Its 10% were taken of a rate before the stall, which the renewals of new clients had inflated. They are now taken of a rate after it, so a flood that lasts raises its own measure, and redirects are counted apart | Tightened to what was measured: 20% between the two rates, and 30 redirects a second for each client. A run with no stall would be the true measure |
+| The simulator's stalled importer | Its 10% were taken of a rate before the stall, which the renewals of new clients had inflated. They are now taken of a rate after it, so a flood that lasts raises its own measure, and redirects are counted apart | Mended: it is held against a run with no stall. The mean may be 3% higher, and is 0.2%. No second may pass the calm mean by 10%, and the worst does by 6%. A first form compared second with second, and failed by the noise of the calm run, whose seconds differ by 10%. Redirects keep their own bound, of 30 a second for each client |
 | `loss_of_the_old_process_cannot_be_listed_or_accepted` | It asks `baton losses` again until that lists the file, which hides P1962 | Mended: it asks once, and P1962 has a case |
 | L60's story | It had been expected to fail, and now passes with keepers and wire 20. That left the rest of L60 without a test | Mended: the old form runs with wire 19 |
 | H92's two cases | Their bound went from 2 s to 28 s, and their load from 12 s to 9 s. The read lease went from 2 s to 120 s, so any wait for a timer still shows, and they may no longer fail. But a stall of seconds that no timer ends now passes, and only the case with punches was seen to fail without the fix | [Two more cases](cases-that-decide.md#two-tests-that-were-timed) have the old bound, by a clock that leaves out waits for a processor |
 | The black box's concession of W1302 | It is rarer, since a plain kill concedes nothing. But after an `umount -f` that beats the watchdog it covers more files than before, and the check itself makes that unmount. It could wait for the watchdog, and concede only after `abort-mount` | Open. It concedes only errors |
-| The simulator's audit of levels | It knows the new edits and tables, but not the steps `Event` and `SetAttr`, or a striped id. So it would not notice those below level 18 | Open. By reading, each is gated |
+| The simulator's audit of levels | It knows the new edits and tables, but not the steps `Event` and `SetAttr`, or a striped id. So it would not notice those below level 18 | Mended: it knows them, and a story asks for stripes and events at every level. That found [L2060](bugs/L2060-index-that-stays-at-level-17.md) |
 
 ## Looser by decision
 
@@ -57,7 +57,7 @@ Each asserts something. The simulator's stories bound only virtual time.
 | The cases of stripes, and of a limited client | They need eight creates in 2 s, or a rate below a bound, and try again until then | Sound |
 | W483's case | It has never shown its bug | Open |
 | The cases of stripes, since the default went from four to eight | They use the default, which changed in the last minutes | By reading, eight are dealt to the same three servers |
-| The story of 600 catch-ups (H740) | It was not seen to fail without its code | Open |
+| The story of 600 catch-ups (H740) | It was not seen to fail without its code | Mended: it also runs with the turns switched off, and must then fail |
 
 ## What the reading of the mechanisms found
 

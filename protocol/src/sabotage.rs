@@ -94,6 +94,7 @@ defences! {
     WritesKeepToTheirTenure,
     HoldersComeToRest,
     HeirsKeepTheLocks,
+    CatchUpsTakeTurns,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

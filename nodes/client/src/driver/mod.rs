@@ -15,6 +15,7 @@ use std::sync::{Arc, Weak};
 use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Stale, Ticket, Urgency};
 use baton_net::problems::{self, Report};
 use baton_protocol::message::{Rights, ToShard};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{BlockHash, BlockId, Id, Op, Outcome, SessionId, Tick};
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, Either, OptionFuture, abortable, select};
@@ -485,7 +486,7 @@ impl Driver {
     /// While many files are catching up, each waits for a turn. One that is slow gives its turn up and goes on.
     async fn catch_up(&self, id: Id, is_one_of_many: bool) {
         let Some(upper) = &self.options.upper_cache else { return };
-        if !is_one_of_many {
+        if !is_one_of_many || is_off(Defence::CatchUpsTakeTurns) {
             return upper.catch_up(id).await;
         }
         let turn = self.catch_up_turns.acquire().await;

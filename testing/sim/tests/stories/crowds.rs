@@ -252,10 +252,13 @@ impl UpperCache for SlowCache {
     }
 }
 
+/// H740.
+#[cfg(debug_assertions)]
 #[test]
 fn after_a_lapse_very_many_files_catch_up_in_turn_and_none_waits_for_one_that_is_stuck() {
+    use baton_protocol::sabotage::{Defence, without};
     const FILES: usize = 600;
-    tell_once(0, Settings::default(), async |stage| {
+    let story = async |stage: Stage| {
         let (cache, mut files) = (Arc::<SlowCache>::default(), Vec::new());
         let mount = stage.cluster.client_with(0, |it| it.upper_cache = Some(cache.clone() as _));
         for number in 0..FILES {
@@ -271,5 +274,9 @@ fn after_a_lapse_very_many_files_catch_up_in_turn_and_none_waits_for_one_that_is
         assert!((1..FILES * 3 / 4).contains(&begun()), "{} catch-ups have begun", begun());
         sleep(2 * READ_LEASE).await;
         assert!(begun() >= FILES, "only {} catch-ups have begun", begun());
-    });
+    };
+    tell_once(0, Settings::default(), story);
+    let all_at_once = || run(0, false, Settings::default(), story).result;
+    let caught = without(Defence::CatchUpsTakeTurns, all_at_once).unwrap_err();
+    assert!(caught.contains("catch-ups have begun") && !caught.contains("only"), "{caught}");
 }

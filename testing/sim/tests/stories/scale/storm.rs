@@ -192,30 +192,41 @@ fn of_ever_more_moves_degrades_in_the_end() {
     assert!((60..6000).contains(last));
 }
 
-/// It has accepted and then hears nothing, so the shot has no owner for ten seconds.
-#[test]
-fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
-    in_a_farm(async |storm| {
+/// The traffic around the move of one shot.
+#[derive(Debug)]
+struct Surge {
+    /// In each of the ten seconds after the move was asked for. Redirects are left out, and so is the copy of its
+    /// request that each comes with.
+    messages: Vec<u64>,
+    /// The same for two seconds, a little later.
+    messages_afterwards: u64,
+    most_redirects: u64,
+    most_queued: u64,
+    bundles: u64,
+}
+
+/// A stalled importer has accepted and then hears nothing, so the shot has no owner for ten seconds.
+fn move_a_shot(is_stalled: bool) -> Surge {
+    in_a_farm(async move |storm| {
         let (cluster, shot, importer) = (&storm.stage.cluster, storm.dirs[1], ShardId(5));
         let programs = storm.work(now(), secs(20));
-        sleep(secs(4)).await;
-        let messages = Tally::messages();
+        sleep(secs(6)).await;
+        let all = Tally::messages();
         let redirects =
             Tally::of(|it| matches!(it, Traffic::Down { message: ToClient::Redirect { .. }, .. }));
-        // Each redirect comes with another copy of its request, and those have a bound of their own.
-        let (most_redirects, others) = (Cell::new(0), || messages.get() - 2 * redirects.get());
+        let (most_redirects, others) = (Cell::new(0), || all.get() - 2 * redirects.get());
         let rate_over = async |seconds| {
             let (before, redirected) = (others(), redirects.get());
             sleep(secs(seconds)).await;
             most_redirects.set(most_redirects.get().max((redirects.get() - redirected) / seconds));
             (others() - before) / seconds
         };
-        let before = rate_over(2).await;
 
         let (over, exporter) = (cluster.trouble(Victim::Service), cluster.host(ROOT));
         let exports = exporter.status().counters.exports;
         let deaf = Rule::lose(move |traffic| {
             matches!(traffic, Traffic::Peer { from: ROOT, to } if to == importer)
+                && is_stalled
                 && exporter.status().counters.exports > exports
         });
         let bundles = Rc::new(Cell::new(0));
@@ -228,26 +239,38 @@ fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
         });
         cluster.events.take();
         cluster.wish(shot, importer);
-        let (mut busiest, mut queued) = (0, 0);
+        let (mut messages, mut most_queued) = (Vec::new(), 0);
         for _ in 0..10 {
-            busiest = busiest.max(rate_over(1).await);
-            queued = queued.max(storm.total(|status| status.waiting));
+            messages.push(rate_over(1).await);
+            most_queued = most_queued.max(storm.total(|status| status.waiting));
         }
         let imported = |event: &Event| matches!(event, Event::Imported { .. });
-        assert_eq!(cluster.count_events(imported), 0);
+        assert_eq!(cluster.count_events(imported), usize::from(!is_stalled));
         drop(deaf);
         over();
         sleep(ms(1500)).await;
         assert_eq!(cluster.count_events(imported), 1);
-        // Caches are still filling, so revocations grow with no stall too.
-        let calm = rate_over(2).await;
+        let messages_afterwards = rate_over(2).await;
         programs.await;
+        let (most_redirects, bundles) = (most_redirects.get(), bundles.get());
+        Surge { messages, messages_afterwards, most_redirects, most_queued, bundles }
+    })
+}
 
-        let (its_clients, bundles) = (4300_u64.div_ceil(storm.shots.len() as u64), bundles.get());
-        println!(
-            "stalled importer: {before} messages a second before, {calm} after, {busiest} and {most_redirects:?} redirects at most, {queued} queued, {bundles} bundles"
-        );
-        assert!(busiest < calm * 11 / 10 && queued < 3 * its_clients && bundles < 20);
-        assert!(calm < before * 6 / 5 && most_redirects.get() < 30 * its_clients);
+/// It is held against the same seconds of a run with no stall, in which single seconds differ from their mean by 5%.
+#[test]
+fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
+    let [stalled, calm] = std::thread::scope(|scope| {
+        let runs = [true, false].map(|is_stalled| scope.spawn(move || move_a_shot(is_stalled)));
+        runs.map(|it| it.join().unwrap())
     });
+    println!("stalled importer: {stalled:?}\nwith no stall: {calm:?}");
+    let [stalled_rate, calm_rate] =
+        [&stalled, &calm].map(|it| it.messages.iter().sum::<u64>() / 10);
+    assert!(stalled_rate < calm_rate * 103 / 100);
+    assert!(stalled.messages.iter().all(|it| *it < calm_rate * 11 / 10));
+    assert!(stalled.messages_afterwards < calm.messages_afterwards * 11 / 10);
+    let its_clients = 4300_u64.div_ceil(2 * SERVERS);
+    assert!(stalled.most_queued < 3 * its_clients && stalled.bundles < 20);
+    assert!(stalled.most_redirects < 30 * its_clients);
 }
