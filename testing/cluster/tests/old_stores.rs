@@ -6,8 +6,10 @@ use std::path::Path;
 use std::process::Command;
 
 use baton_protocol::Level;
+use baton_protocol::events::SEGMENT_EVENTS_MAX;
 use baton_testing::tree::describe;
 use baton_testing::{Cluster, eventually, refusal};
+use serde_json::Value;
 
 const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../formats/stores");
 
@@ -60,25 +62,64 @@ fn a_store_of_level_15_is_read_whole_before_and_after_its_upgrade() {
 }
 
 #[test]
+fn a_store_of_level_16_is_read_whole_before_and_after_its_upgrade() {
+    is_read_whole_before_and_after_its_upgrade(Level::L16);
+}
+
+#[test]
 fn a_store_of_level_17_is_read_whole_with_what_only_its_keepers_have_and_so_is_its_mirror() {
+    read_whole_with_its_keepers_and_its_mirror(Level::L17);
+}
+
+#[test]
+fn so_is_a_store_of_level_18_with_its_stripes_its_events_and_its_limits() {
+    let cluster = read_whole_with_its_keepers_and_its_mirror(Level::L18);
+    let old: Value =
+        serde_json::from_slice(&fs::read(cluster.dir().join("events")).unwrap()).unwrap();
+    let expected = without_cursors(&old);
+    assert!(expected.len() > SEGMENT_EVENTS_MAX);
+    assert!(without_cursors(&cluster.json(&["events", "/volume"])) == expected);
+    let cursor = old["events"][999]["cursor"].as_str().unwrap();
+    let rest = cluster.json(&["events", "/volume", "--after", cursor]);
+    assert!(without_cursors(&rest) == expected[1000..]);
+    assert!(cluster.baton(&["limit"]).contains("123456"));
+    fs::create_dir(cluster.mount(0).join("volume/a/frames")).unwrap();
+    for dir in ["/volume/frames", "/volume/a/frames"] {
+        assert_eq!(cluster.json(&["where", dir])["stripes"].as_array().unwrap().len(), 4);
+    }
+}
+
+/// A cursor is spelled in another way once its segment has been closed.
+fn without_cursors(shown: &Value) -> Vec<Value> {
+    let mut events = shown["events"].as_array().unwrap().clone();
+    events.iter_mut().for_each(|it| it["cursor"] = Value::Null);
+    events
+}
+
+fn assert_has_lost_a_write(cluster: &Cluster) {
+    let losses = cluster.command(&["losses", cluster.mount(0).to_str().unwrap()]).output().unwrap();
+    assert!(String::from_utf8_lossy(&losses.stdout).contains("/lost"), "{losses:?}");
+}
+
+fn read_whole_with_its_keepers_and_its_mirror(level: Level) -> Cluster {
     let cluster = Cluster::builder().prepare();
     let dir = cluster.dir().to_str().unwrap();
-    output("tar", &["-xzf", "17.tar.gz", "-C", dir]);
+    output("tar", &["-xzf", &format!("{level}.tar.gz"), "-C", dir]);
     cluster.up();
-    let (root, expected) = (cluster.mount(0), lines(output("zcat", &["17.txt.gz"])));
+    let (root, expected) = (cluster.mount(0), lines(output("zcat", &[&format!("{level}.txt.gz")])));
     assert_shows(&root, &expected);
-    assert_eq!((cluster.status().level, highest_level(&cluster)), (Level::L17, Level::L17));
+    assert_eq!((cluster.status().level, highest_level(&cluster)), (level, level));
     cluster.baton(&["upgrade"]);
     ["server-0", "server-1"].iter().for_each(|server| cluster.kill(server));
     cluster.up();
     assert_eq!(cluster.status().level, Level::NEWEST);
     assert_shows(&root, &expected);
-    let losses = cluster.command(&["losses", root.to_str().unwrap()]).output().unwrap();
-    assert!(String::from_utf8_lossy(&losses.stdout).contains("/lost"), "{losses:?}");
+    assert_has_lost_a_write(&cluster);
     assert_eq!(cluster.json(&["fsck", "--deep"])["sound"], true);
 
     cluster.baton(&["restore", &format!("{dir}/mirror"), "/restored"]);
     assert_eq!(describe(&root.join("restored")), describe(&root.join("volume/.snapshot/final")));
+    cluster
 }
 
 fn is_read_whole_before_and_after_its_upgrade(level: Level) {
@@ -96,6 +137,13 @@ fn is_read_whole_before_and_after_its_upgrade(level: Level) {
         let sizes = ["inline", "blocks"]
             .map(|name| fs::read(root.join("volume/.snapshot/final").join(name)).unwrap().len());
         assert_eq!(sizes, [100, (4 << 20) + 70_000]);
+    }
+    if level >= Level::L16 {
+        assert_has_lost_a_write(&cluster);
+        // Until its machine has rebooted, the mount that made the store would refuse to stop.
+        for mount in [1, 0].map(|it| cluster.mount(it)) {
+            cluster.baton(&["losses", mount.to_str().unwrap(), "--acknowledge"]);
+        }
     }
 
     // What this release has made of it must last too.

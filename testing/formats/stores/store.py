@@ -5,12 +5,14 @@
     store.py describe MOUNT      prints what LEVEL.txt.gz must hold
 
 The store is left as by a power cut in an outage. Shard 0 has an undelivered move to shard 1 and an
-undecided rename into shard 2, whose last changes are only in a deposit. Every shard has a log tail,
-and shard 3 a checkpoint with holds, a lock and an orphan. From level 14 on there is a volume.
-From 15 on it has a snapshot, and imports have left whole heads, and packed puts in a log.
+undecided rename into shard 2, whose last changes are, below level 16, only in a deposit. Every shard
+has a log tail, and shard 3 a checkpoint with holds, a lock and an orphan. From level 14 on there is a
+volume. From 15 on it has a snapshot, and imports have left whole heads, and packed puts in a log.
+From 16 on there is a record of a lost write.
 
 From level 17 on it is left with its keepers' disks instead, which have changes that the store lacks.
-It has a record of a lost write, and a mirror beside it.
+It has a mirror beside it. From 18 on it has a striped directory, a clone, a limited
+client, and events. The file `events` has those as they were shown.
 """
 
 import fcntl
@@ -89,6 +91,20 @@ def run(*command: str | Path) -> str:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def cut_power(top: Path) -> None:
+    for pid in sorted(top.glob("run/*.pid"), reverse=True):
+        os.kill(int(pid.read_text()), signal.SIGKILL)
+
+
+def lose_a_write(top: Path) -> None:
+    """Kills the second mount."""
+    lost = os.open(top / "mnt/1/lost", os.O_CREAT | os.O_WRONLY)
+    os.write(lost, pattern(100_000))
+    os.kill(int((top / "run/mount-1.pid").read_text()), signal.SIGKILL)
+    (top / "run/mount-1.pid").unlink()
+    (top / "mnt/0/lost").stat()
+
+
 def make(binary: str, level: str, top: Path) -> None:
     root, store = top / "mnt/0", top / "store"
     os.environ["BATON_CLUSTER"] = str(top)
@@ -96,8 +112,14 @@ def make(binary: str, level: str, top: Path) -> None:
     def start(*command: str | Path) -> subprocess.Popen[bytes]:
         return subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
-    run(binary, "up", top, "--servers=4", "--mounts=1", "--witnesses=on", "--read-lease=4s")
-    blocked = [store / "log/1", store / "log/2"]
+    def are_both_stuck() -> bool:
+        gauges = json.loads(run(binary, "status", "--json"))["servers"][0]["shards"][0]["gauges"]
+        return bool(gauges["moves_in_flight"] == gauges["transactions_in_flight"] == 1)
+
+    has_witnesses = int(level) < 16
+    options = ["--mounts=1", "--witnesses=on"] if has_witnesses else ["--mounts=2", "--keepers=0"]
+    run(binary, "up", top, "--servers=4", "--read-lease=4s", *options)
+    blocked, stuck = [store / "log/1", store / "log/2"], []
     try:
         run(binary, "balancer", "off")
         for name in ["paged", "from", "to", "moving", "logged"]:
@@ -125,6 +147,8 @@ def make(binary: str, level: str, top: Path) -> None:
             for number in range(40):
                 (top / f"frames/frame.{number:04}.exr").touch()
             run(binary, "import", top / "frames", "/logged/frames")
+        if int(level) >= 16:
+            lose_a_write(top)
         (root / "from/renamed").write_text("renamed")
         os.link(root / "paged/inline", root / "logged/across")
         run("sync", "-f", root)
@@ -132,28 +156,53 @@ def make(binary: str, level: str, top: Path) -> None:
 
         for folder in blocked:
             run("mount", "--bind", "-o", "ro", folder, folder)
-        (root / "to/deposited").symlink_to("only a deposit has this")
-        it = (root / "to/deposited").lstat()
-        expected.append(
-            f"to/deposited {it.st_ino} 0o120777 0 0 1 0 {it.st_size} {it.st_blocks} "
-            f"{it.st_mtime_ns} {it.st_ctime_ns} only a deposit has this\n"
-        )
+        if has_witnesses:
+            (root / "to/deposited").symlink_to("only a deposit has this")
+            it = (root / "to/deposited").lstat()
+            expected.append(
+                f"to/deposited {it.st_ino} 0o120777 0 0 1 0 {it.st_size} {it.st_blocks} "
+                f"{it.st_mtime_ns} {it.st_ctime_ns} only a deposit has this\n"
+            )
         stuck = [
             start(binary, "move", "/moving", "--to", "server-1"),
             start("mv", root / "from/renamed", root / "to/renamed"),
         ]
-        wait_until((store / "tail/2+").exists)
-        shard = json.loads(run(binary, "status", "--json"))["servers"][0]["shards"][0]
-        gauges = shard["gauges"]
-        assert gauges["moves_in_flight"] == gauges["transactions_in_flight"] == 1, gauges
-        for pid in sorted(top.glob("run/*.pid"), reverse=True):
-            os.kill(int(pid.read_text()), signal.SIGKILL)
+        wait_until(lambda: not has_witnesses or (store / "tail/2+").exists())
+        wait_until(are_both_stuck)
+    finally:
+        cut_power(top)
         for process in stuck:
             process.kill()
             process.wait()
-    finally:
-        subprocess.run(["umount", "-l", root, *blocked], check=False)
+        subprocess.run(["umount", "-l", *top.glob("mnt/*"), *blocked], check=False)
     pack(top, level, [], expected)
+
+
+def add_what_level_18_has(binary: str, top: Path) -> None:
+    volume = top / "mnt/0/volume"
+    run(binary, "volume", "set", "/volume", "--events=36500d")
+    client = json.loads(run(binary, "clients", "--json"))["clients"][0]["name"]
+    run(binary, "limit", client, "--requests=123456")
+    # Their events fill a segment.
+    (top / "many").mkdir()
+    for number in range(1400):
+        (top / f"many/{number}").touch()
+    run(binary, "import", top / "many", "/volume/many")
+    run(binary, "rm", "/volume/many")
+    run(binary, "stripe", "/volume", "--names=frames", "--stripes=4")
+    (volume / "frames/take").mkdir(parents=True)
+    for number in range(40):
+        (volume / f"frames/frame.{number:04}.exr").write_text(str(number))
+    (volume / "frames/take/cache").write_bytes(pattern(100_000))
+    (volume / "frames").chmod(0o750)
+    (volume / "frames/frame.0000.exr").rename(volume / "first")
+    (volume / "frames/frame.0001.exr").unlink()
+    os.truncate(volume / "frames/frame.0002.exr", 0)
+    run("sync", "-f", volume)
+    run(binary, "clone", "/volume/frames", "/volume/clone")
+    run(binary, "pin", "/volume/clone", "--to", "server-0")
+    (volume / "clone/take/cache").rename(volume / "frames/cloned")
+    wait_until(lambda: any(top.glob("store/events/*/*")))
 
 
 def make_with_keepers(binary: str, level: str, top: Path) -> None:
@@ -165,25 +214,24 @@ def make_with_keepers(binary: str, level: str, top: Path) -> None:
         run(binary, "volume", "create", "/volume")
         run(binary, "pin", "/volume", "--to", "server-1")
         fill(root / "paged", 1500)
+        if int(level) >= 18:
+            add_what_level_18_has(binary, top)
         fill(root / "volume", 3)
         run(binary, "snapshot", "create", "volume@final")
         run(binary, "mirror", "volume", top / "mirror")
-        lost = os.open(top / "mnt/1/lost", os.O_CREAT | os.O_WRONLY)
-        os.write(lost, pattern(100_000))
-        os.kill(int((top / "run/mount-1.pid").read_text()), signal.SIGKILL)
-        (root / "lost").stat()
+        lose_a_write(top)
         run("sync", "-f", root)
         list(describe(root))
         run("mount", "--bind", "-o", "ro", index, index)
         for folder in [root, root / "volume"]:
             (folder / "kept").symlink_to("only the keepers have this")
         expected = list(describe(root))
-        for pid in sorted(top.glob("run/*.pid"), reverse=True):
-            if pid.stem != "mount-1":
-                os.kill(int(pid.read_text()), signal.SIGKILL)
+        if int(level) >= 18:
+            (top / "events").write_text(run(binary, "events", "/volume", "--json"))
     finally:
+        cut_power(top)
         subprocess.run(["umount", "-l", root, top / "mnt/1", index], check=False)
-    pack(top, level, ["keepers", "mirror"], expected)
+    pack(top, level, ["keepers", "mirror", *(["events"] if int(level) >= 18 else [])], expected)
 
 
 def pack(top: Path, level: str, more: list[str], expected: list[str]) -> None:
