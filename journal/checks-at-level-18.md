@@ -38,6 +38,7 @@ A run of the whole suite at a load of 200 had eight failures.
 [A review](review-of-tests-at-level-18.md) has a verdict on each, and lists those that are still too loose. Two that an earlier review had found so are strict again: `change_that_was_logged_as_its_server_died` accepts `ENOENT` for one read lease only, and the test of SQLite's recovery has its 300 rows back.
 
 The simulator passes a bundle between shards without encoding it. So what a hold neither logs nor carries survives a move there, and only a takeover shows the rest of W1942. That may hide other faults of such fields.
+It has since been made to encode every message between clients, shards, servers and keepers, and what a mount hands over. Only the requests to gateways and the store still pass as values.
 
 ## Not run
 The rest of `scripts/check-promises`, with all rounds of `baton-check`, and the full campaign were not run. Neither was `check-healing` on this build, nor a real systemd.

@@ -73,7 +73,25 @@ The reader took at most 141 MB. Decompressing is 2% of its time, and the rest is
 
 A silent writer that has marked nothing loses its grant when another mount wants pages, and lives on. That was an `abandon`, and its later close was no `write`, since only the end of a grant made one.
 The hold now remembers the lapse, and the client tells of a stop or an expiry with a writer open even if it has no grant. The first try forgot the lapse at the release of the buffer, which a woken writer sends first.
-The lapse is not logged, so after a move or a takeover only the `abandon` shows. A flag in `Author` would survive those, but would cost a message at each close in every volume. Sparing such writers in recorded volumes would bring H25's wait back.
+That note was not logged, so after a move or a takeover only the `abandon` showed. A writer that had heard of its lapse, and whose mount still read the file, also showed nothing until the last reader closed.
+
+The rule is that **a right to write ends in the log only when its writer has finished, or cannot.** So a lapse now leaves a grant of no bytes, which allows no flush and no mark. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A flag in `Author` | It costs a message at each close in every volume |
+| Spare such writers in recorded volumes | It brings H25's wait back |
+| Take any inherited hold without a grant for a lapsed one | The release of a mere lock would be an invented `write` |
+| The client asks for a grant again at its close | Its release can be on its way before the lapse, and it then never hears of that |
+| A new edit | It needs a level, and mends no store below that |
+| **A grant of no bytes** | Chosen. Every store, move and client already carries a grant, and the note and its special cases go |
+
+Such a hold does not count as a writer, so another mount still gets the right to buffer. If it expires, that is a second `abandon`.
+The stories cover a takeover and a move, a writer that has heard of the lapse or not, and a close, a close beside a reader and a stop. A lock of another client is released in each, and gives no event.
+
+The simulator's judge had taken an `abandon` for any writer's event. It now wants a `write` after the last write, unless the writer may have expired or the store has said no.
+
+One gap is left, and is in the manual. Linux tells a mount of a last close only after `close` has returned, so a mount that dies or expires before its release is logged shows `abandon` for a whole frame.
 
 ## Late checks
 

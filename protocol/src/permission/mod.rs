@@ -11,7 +11,7 @@ mod permit;
 use serde::{Deserialize, Serialize};
 
 pub use self::ids::Ids;
-pub use self::permit::{Permit, PermitKey};
+pub use self::permit::{Permit, PermitKey, Principal};
 use crate::acl::{self, Acl, SETGID, SETUID, STICKY};
 use crate::{AttrChange, Error, FILE_CAPABILITIES, Id, Inode, Kind, NewInode, Op, Rename};
 

@@ -106,7 +106,9 @@ impl File {
     ) {
         if matches!(answer, Err(Error::Refused(baton_protocol::Error::PastGrant))) {
             // It has lapsed, and whoever needs it asks anew.
-            return self.released(session, baton_protocol::Release::Write);
+            self.released(session, baton_protocol::Release::Buffer);
+            self.hold.iter_mut().for_each(|it| it.grant = Some(baton_protocol::Grant::LAPSED));
+            return;
         } else if mark.is_blank() {
             self.marking.logged = None;
             self.shown.ends_unless(false);

@@ -7,6 +7,7 @@ mod deferrals;
 mod rename_queue;
 
 use baton_protocol::message::Cap;
+use baton_protocol::permission::Principal;
 use baton_protocol::{Id, Region, SessionId};
 
 use self::deferrals::Deferrals;
@@ -134,7 +135,12 @@ impl Clients {
 
     /// A kernel goes on using an owner, or a directory's place, that has been revoked. So those who cache the
     /// inode now are among those whom a `CatchUp` reaches after this session's change.
-    pub fn keep_watchers(&mut self, cx: &Context, id: Id, (credential, session): (u64, SessionId)) {
+    pub fn keep_watchers(
+        &mut self,
+        cx: &Context,
+        id: Id,
+        Principal { credential, session }: Principal,
+    ) {
         let Clients { caps, sessions, callbacks, .. } = self;
         let watchers = Vec::from_iter(callbacks.expected_holders(id));
         let watchers = watchers.into_iter().filter_map(|it| sessions.of(it));
@@ -142,13 +148,13 @@ impl Clients {
         for client in holders.chain(watchers) {
             cx.budget.charge_turn(1);
             if client.session() != session && client.may_be_using(cx, id) {
-                callbacks.expect_hold(cx, id, (credential, client.session()));
+                callbacks.expect_hold(cx, id, Principal { credential, session: client.session() });
             }
         }
     }
 
     /// The same, if these steps rename or remove the directory.
-    pub fn watch_a_move(&mut self, cx: &Context, id: Id, steps: &[Step], by: (u64, SessionId)) {
+    pub fn watch_a_move(&mut self, cx: &Context, id: Id, steps: &[Step], by: Principal) {
         if steps.iter().any(|step| matches!(step, Step::Reparent(_) | Step::Retire)) {
             self.keep_watchers(cx, id, by);
         }

@@ -303,8 +303,12 @@ impl Context {
         self.read_barrier = self.log.latest;
     }
 
-    pub fn check_invariants(&self) {
+    pub fn check_cheap_invariants(&self) {
         assert!(self.read_barrier.max(self.txn_barrier) <= self.log.latest);
+        self.log.check_cheap_invariants();
+    }
+
+    pub fn check_invariants(&self) {
         assert_eq!(
             self.state.terms.lsn, self.log.latest.0,
             "a successor would number edits otherwise"

@@ -3,7 +3,8 @@
 
 use baton_protocol::events::Action;
 use baton_protocol::message::Cap;
-use baton_protocol::{BlockId, Id, Release, SessionId};
+use baton_protocol::permission::Principal;
+use baton_protocol::{BlockId, Grant, Id, Release, SessionId};
 
 use crate::commit::Clients;
 use crate::context::Context;
@@ -12,7 +13,7 @@ use crate::interface::Event;
 use crate::migration::Exporter;
 use crate::namespace::Draft;
 use crate::routing::Routing;
-use crate::state::Edit;
+use crate::state::{Edit, Hold};
 use crate::storage::{Cache, WriteBack};
 use crate::waiting::{Halt, Wait};
 use crate::writers::{Callbacks, losses, marks};
@@ -57,13 +58,13 @@ pub fn expire_hold(
         }
         clients.commit(cx, draft.seal(cx)?, session, |_| None)?;
         if may_have_written {
-            report_abandoned(cx, clients, id, (credential, session));
+            report_abandoned(cx, clients, id, Principal { credential, session });
         }
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, session), |rest| rest.heard = heard);
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.
         if is_evicted && !clients.callbacks.has_defaulted(session) {
-            clients.callbacks.expect_hold(cx, id, (credential, session));
+            clients.callbacks.expect_hold(cx, id, Principal { credential, session });
         }
         cx.raise_read_barrier();
         if may_have_lost {
@@ -81,15 +82,15 @@ pub fn expire_hold(
 }
 
 /// The writer's grant has just been ended without its asking.
-fn report_abandoned(cx: &mut Context, clients: &Clients, id: Id, writer: (u64, SessionId)) {
+fn report_abandoned(cx: &mut Context, clients: &Clients, id: Id, writer: Principal) {
     if !id.is_directory() && !cx.state.own.orphans.contains_key(&id) {
         let actor = clients.sessions.actor(cx, writer, None);
         events::add(cx, id, actor, Action::Abandon { file: id });
     }
 }
 
-/// Takes the grant from a silent writer of `id` that has marked nothing, so that the `asker` can have pages as soon as
-/// it could read. The hold and its locks stay, and the writer has not expired. It can buffer nothing before it has
+/// Lets the grant of a silent writer of `id` lapse if it has marked nothing, so that the `asker` can have pages as soon
+/// as it could read. The hold and its locks stay, and the writer has not expired. It can buffer nothing before it has
 /// sent a mark, and the answer to that, or to a flush, tells it.
 pub fn end_idle_grant(
     cx: &mut Context,
@@ -105,11 +106,10 @@ pub fn end_idle_grant(
     {
         let (mut draft, heard, credential) = (Draft::of(cx, cache), hold.heard, hold.credential);
         draft.end(Cap::Inode(id));
-        let mut rest = hold.clone().released(Release::Write);
-        rest.iter_mut().for_each(|it| it.has_lapsed = true);
-        draft.set_hold(id, writer, rest);
+        let rest = Hold { grant: Some(Grant::LAPSED), truncated_to: None, ..hold.clone() };
+        draft.set_hold(id, writer, Some(rest));
         clients.commit(cx, draft.seal(cx)?, writer, |_| None)?;
-        report_abandoned(cx, clients, id, (credential, writer));
+        report_abandoned(cx, clients, id, Principal { credential, session: writer });
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, writer), |rest| rest.heard = heard);
     }

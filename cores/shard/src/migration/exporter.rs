@@ -373,6 +373,9 @@ impl Exporter {
     pub fn check_invariants(&self, cx: &Context) {
         let committed = self.moves.iter().filter(|(_, export)| export.offer().is_none());
         assert!(committed.map(|(to, _)| to).eq(cx.state.outbox.keys()));
+    }
+
+    pub fn check_cheap_invariants(&self, cx: &Context) {
         for export in self.moves.values() {
             if let Export::Delivering(commit, ..) = export {
                 assert!(

@@ -14,8 +14,7 @@ impl Handler<'_> {
     /// `None` unless the request's volume is being recorded.
     fn actor(&self, admitted: &Admitted) -> Option<Actor> {
         self.cx.state.own.events.recorded(admitted.request.op.target())?;
-        let (session, credential) = (admitted.session, admitted.rights.credential);
-        Some(self.clients.sessions.actor(self.cx, (credential, session), admitted.author.user))
+        Some(self.clients.sessions.actor(self.cx, admitted.principal(), admitted.author.user))
     }
 
     /// The event of a change that ends a right to write, in a volume that is being recorded.
@@ -27,8 +26,7 @@ impl Handler<'_> {
             return None;
         };
         own.events.recorded(file).filter(|_| release != Release::Buffer)?;
-        let hold = own.holds.get(&(file, admitted.session));
-        hold.filter(|it| it.grant.is_some() || it.has_lapsed && !it.is_evicted)?;
+        own.holds.get(&(file, admitted.session))?.grant?;
         // A mount of wire 19 does not say that it was cut short, but its mark may.
         let has_lost = change.edits.iter().any(|it| matches!(it, Edit::MarkedLoss { .. }));
         Some(if admitted.author.is_cut_short || has_lost {

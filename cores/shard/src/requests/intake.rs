@@ -2,6 +2,7 @@
 //! credential while they wait.
 
 use baton_protocol::message::Request;
+use baton_protocol::permission::Principal;
 use baton_protocol::{Holdings, Id};
 use rustc_hash::FxHashMap;
 
@@ -42,7 +43,13 @@ impl Intake {
         client.note_lag(cx, &request);
         // Even a repeat of a request that is waiting shows that the holder is alive.
         if let Some(token) = request.op.token() {
-            clients.liveness.renew(cx, target, (rights.credential, session), token, heard);
+            clients.liveness.renew(
+                cx,
+                target,
+                Principal { credential: rights.credential, session },
+                token,
+                heard,
+            );
         }
         let is_new = client.begin_request(&request, &mut cx.io);
         // Even a new copy may have a transaction, if an earlier one was dropped.

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use baton_protocol::{Error, Holdings, Seq, SessionId, Watermark};
+use baton_protocol::permission::Principal;
+use baton_protocol::{Error, Holdings, Seq, Watermark};
 
 use super::Sessions;
 use crate::context::Context;
@@ -39,7 +40,7 @@ fn beyond_the_few(watermark: &Watermark) -> usize {
 }
 
 /// A session stays with its first credential. Otherwise a thief with two could keep one's share empty.
-fn payer(cx: &Context, (credential, session): (u64, SessionId)) -> u64 {
+fn payer(cx: &Context, Principal { credential, session }: Principal) -> u64 {
     cx.state.own.sessions.get(&session).and_then(|it| it.credential).unwrap_or(credential)
 }
 
@@ -91,11 +92,11 @@ impl RecordShares {
     pub fn take_watermark(
         &mut self,
         cx: &mut Context,
-        owner @ (_, session): (u64, SessionId),
+        principal @ Principal { session, .. }: Principal,
         watermark: &Watermark,
         shards: usize,
     ) -> Result<bool, Error> {
-        let (credential, known) = (payer(cx, owner), cx.state.own.sessions.get(&session));
+        let (credential, known) = (payer(cx, principal), cx.state.own.sessions.get(&session));
         let had = known.map_or(0, |it| it.answered.stragglers.len());
         let free = had.max(Watermark::FEW_STRAGGLERS);
         let growth = watermark.stragglers.len().saturating_sub(free);
@@ -103,7 +104,7 @@ impl RecordShares {
         if !watermark.is_well_formed() {
             return Err(Error::TooLarge);
         }
-        if !self.admits(cx, owner) {
+        if !self.admits(cx, principal) {
             return Ok(true);
         }
         let most = STRAGGLERS_MAX.min(limit(cx).saturating_mul(STRAGGLERS_PER_RECORD)) / shards;
@@ -131,11 +132,15 @@ impl RecordShares {
         if cx.state.own.sessions.contains_key(&call.session) {
             cx.advance_watermark(call.session, answered);
         }
-        self.has_room(cx, (credential, call.session), (call.seq, answered.floor()))
+        self.has_room(
+            cx,
+            Principal { credential, session: call.session },
+            (call.seq, answered.floor()),
+        )
     }
 
     /// Whether the shard remembers the session, or has room to.
-    fn admits(&self, cx: &Context, (credential, session): (u64, SessionId)) -> bool {
+    fn admits(&self, cx: &Context, Principal { credential, session }: Principal) -> bool {
         self.sessions.has_room(credential, limit(cx))
             || cx.state.own.sessions.contains_key(&session)
     }
@@ -145,13 +150,13 @@ impl RecordShares {
     pub fn has_room(
         &self,
         cx: &Context,
-        owner @ (_, session): (u64, SessionId),
+        principal @ Principal { session, .. }: Principal,
         (seq, answered_below): (Seq, Seq),
     ) -> bool {
-        if self.records.has_room(payer(cx, owner), limit(cx)) {
+        if self.records.has_room(payer(cx, principal), limit(cx)) {
             return true;
         }
-        if !self.admits(cx, owner) {
+        if !self.admits(cx, principal) {
             return false;
         }
         let records = |seqs: RangeInclusive<Seq>| {

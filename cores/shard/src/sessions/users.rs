@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::SessionId;
 use baton_protocol::events::{Actor, Author, CLIENT_BYTES_MAX, UserReport};
+use baton_protocol::permission::Principal;
 
 use super::Sessions;
 use crate::context::Context;
@@ -30,7 +30,7 @@ impl Sessions {
     pub fn actor(
         &self,
         cx: &Context,
-        (credential, session): (u64, SessionId),
+        Principal { credential, session }: Principal,
         user: Option<u32>,
     ) -> Actor {
         let linked = self.of(session).map(|it| it.name()).filter(|it| !it.is_empty());

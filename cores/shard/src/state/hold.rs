@@ -50,9 +50,6 @@ pub struct Hold {
     /// carries it.
     #[serde(skip)]
     pub may_lapse: bool,
-    /// That right has lapsed, and its holder may yet close the file as finished. That is not logged or carried either.
-    #[serde(skip)]
-    pub has_lapsed: bool,
     /// Its holder will find it wherever it has moved. That is not logged either.
     #[serde(skip)]
     pub is_sought: bool,
@@ -77,7 +74,6 @@ impl Hold {
             is_shown: false,
             mark: None,
             may_lapse: false,
-            has_lapsed: false,
             is_sought: false,
         }
     }
@@ -117,6 +113,11 @@ impl Hold {
         }
     }
 
+    /// Its grant, unless that has [lapsed](Grant::LAPSED).
+    pub fn usable_grant(&self) -> Option<Grant> {
+        self.grant.filter(|it| *it != Grant::LAPSED)
+    }
+
     pub fn buffers(&self) -> bool {
         self.grant.is_some_and(|grant| grant.buffer)
     }
@@ -135,7 +136,6 @@ impl Hold {
             Release::Write => None,
             Release::Hold => return None,
         };
-        self.has_lapsed &= release == Release::Buffer;
         // Nothing is buffered any more that a truncate could have overtaken.
         Some(Hold { truncated_to: None, ..self })
     }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
+use baton_protocol::permission::Principal;
 use baton_protocol::{Error, Id, SessionId};
 use rustc_hash::FxHashMap;
 
@@ -73,7 +74,7 @@ impl HoldCounts {
     /// `Ok` if the session may have one more hold or lock. What `is_refused_last` has twice the limit.
     pub fn check_room(
         &self,
-        (credential, session): (u64, SessionId),
+        Principal { credential, session }: Principal,
         limit: usize,
         is_refused_last: bool,
     ) -> Result<(), Error> {

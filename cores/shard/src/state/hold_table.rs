@@ -28,7 +28,7 @@ fn roles_of(hold: &Hold) -> impl Iterator<Item = Role> + use<> {
     let is_exclusive = |lock: &Lock| lock.mode == LockMode::Exclusive;
     let roles = [
         (Role::Buffers, hold.buffers()),
-        (Role::Writes, hold.grant.is_some()),
+        (Role::Writes, hold.usable_grant().is_some()),
         (Role::Locks, !hold.locks.is_empty()),
         (Role::LocksExclusively, hold.locks.iter().any(is_exclusive)),
     ];

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::Cap;
+use baton_protocol::permission::Principal;
 use baton_protocol::{Error, Id, Outcome, Region};
 
 use super::mailbox::Mailbox;
@@ -273,7 +274,12 @@ fn prepare(
     }
     cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
     let ends = draft.change.ends;
-    clients.watch_a_move(cx, id, steps, (command.credential, call.session));
+    clients.watch_a_move(
+        cx,
+        id,
+        steps,
+        Principal { credential: command.credential, session: call.session },
+    );
     let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     // A coordinator on this shard can decide before the intent is stored, and nobody here knows

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use baton_protocol::message::ToClient;
+use baton_protocol::permission::Principal;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Region, SessionId, Tick};
 
@@ -214,7 +215,12 @@ impl Callbacks {
         }
     }
 
-    pub fn expect_hold(&mut self, cx: &Context, id: Id, (credential, session): (u64, SessionId)) {
+    pub fn expect_hold(
+        &mut self,
+        cx: &Context,
+        id: Id,
+        Principal { credential, session }: Principal,
+    ) {
         self.watch((session, Some((id, credential))), cx.served());
     }
 

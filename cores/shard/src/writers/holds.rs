@@ -88,7 +88,7 @@ impl Draft<'_> {
             let is_alone =
                 self.own.holds.in_role(Role::Writes, id, self.budget).all(|(of, _)| of == session);
             // Each read of the crowd's would wait for the writer. So that writes through, until it asks again.
-            let is_put_off = has_a_crowd && hold.grant.is_none();
+            let is_put_off = has_a_crowd && hold.usable_grant().is_none();
             let may_buffer = is_alone && !is_put_off || to_keep || hold.buffers();
             if may_buffer {
                 self.end(Cap::Inode(id));
@@ -125,7 +125,7 @@ impl Draft<'_> {
         let mut hold = self.hold(id, session, token)?;
         let is_alone = self.own.holds.on(id, self.budget).all(|(of, _)| of == session);
         // Only a writer can be keeping writes. Anybody may take a hold without a grant.
-        let may_free = is_unused && is_alone && hold.grant.is_some();
+        let may_free = is_unused && is_alone && hold.usable_grant().is_some();
         if let Some(size) = hold.truncated_to.take() {
             self.set_hold(id, session, Some(hold));
             Ok(Outcome::Truncated { size })

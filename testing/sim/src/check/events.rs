@@ -7,7 +7,7 @@ use baton_client::RenameMode;
 use baton_client::events::{Report, Verb};
 use baton_protocol::{Id, Name};
 
-use crate::history::{Ask, Call, History, Told};
+use crate::history::{Ask, Call, History, NEVER, Told};
 use crate::world::true_time;
 
 pub type Path = Vec<Name>;
@@ -60,6 +60,7 @@ pub fn match_calls(history: &History, volume: Id, reports: &[Report]) -> Verdict
 }
 
 /// No file is called written while a writer is in the middle of it, and each that was written has an event later.
+/// Only an expiry, or a store that says no, excuses an `Abandon` in the place of that `Write`.
 /// All clients must have closed their files, or expired. `tree` is what is left in the end.
 pub fn match_writes(history: &History, tree: &Tree, reports: &[Report]) -> Verdict {
     let writes =
@@ -80,9 +81,13 @@ pub fn match_writes(history: &History, tree: &Tree, reports: &[Report]) -> Verdi
         if let Some(early) = ends.clone().find(is_early) {
             return Err(format!("a file is not finished: {early:?}, but {last}"));
         }
-        if tree.values().any(|it| Some(*it) == file)
-            && !ends.any(|it| true_time(it.time) > first_end.min(last.start))
-        {
+        let may_be_cut_short =
+            history.may_have_expired(client, NEVER) || history.may_have_kept(calls[0].start..NEVER);
+        let is_its_end = |it: &Report| match it.verb {
+            Verb::Write => true_time(it.time) > last.start,
+            _ => may_be_cut_short && true_time(it.time) > first_end.min(last.start),
+        };
+        if tree.values().any(|it| Some(*it) == file) && !ends.any(is_its_end) {
             return Err(format!("an event is missing after {last}"));
         }
     }

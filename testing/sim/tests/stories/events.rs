@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_client::events::{EventError, Verb};
 use baton_client::{Access, RenameMode};
 use baton_protocol::events::SegmentId;
-use baton_protocol::{Id, Kind, Machine, ShardId};
+use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, Machine, ShardId};
 use baton_shard::Limits;
 use baton_sim::campaign::Campaign;
 use baton_sim::history::Victim;
@@ -157,52 +157,98 @@ mod defences {
     }
 }
 
+/// What happens to a file between the lapse of its writer's grant and that writer's return.
+#[derive(Clone, Copy, Debug)]
+enum Meanwhile {
+    Nothing,
+    Takeover,
+    Move,
+}
+
+/// How that writer ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Closes,
+    ClosesBesideAReader,
+    IsStopped,
+}
+
 /// W1942. It may close the file before it hears of the lapse, or after.
+fn close_after_a_lapse(meanwhile: Meanwhile) {
+    for end in [End::Closes, End::ClosesBesideAReader, End::IsStopped] {
+        for has_heard in [false, true] {
+            tell_on(&[Log::Keepers], Settings { mounts: 1.0, ..settings() }, async move |stage| {
+                let events = events_after_a_lapse(&stage, meanwhile, has_heard, end).await;
+                let expected = if end == End::IsStopped { "Abandon a/f" } else { "Write a/f" };
+                assert_eq!(events, [expected], "{end:?}, heard: {has_heard}");
+            });
+        }
+    }
+}
+
+async fn events_after_a_lapse(
+    stage: &Stage,
+    meanwhile: Meanwhile,
+    has_heard: bool,
+    end: End,
+) -> Vec<String> {
+    let chronicle = Chronicle::found(&stage.cluster).await;
+    let dir = mkdir_on(stage, chronicle.volume, "a", A).await;
+    let [writer, mapper] = [1, 2]
+        .map(|machine| stage.cluster.client_with(0, |it| it.machine = Some(Machine(machine))));
+    let id = writer.create(dir, &name("f"), Kind::File).await.unwrap().id;
+    let frame = writer.open(id, Access::Write);
+    let reader = (end == End::ClosesBesideAReader).then(|| writer.open(id, Access::Read));
+    frame.write(0..4).await.and(frame.sync().await).unwrap();
+    // The release of this hold is no event, wherever it is made.
+    let locker = stage.operator.open(id, Access::Read);
+    let (kind, mode) = (LockKind::Flock, LockMode::Shared);
+    let lock = Lock { kind, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    locker.lock(lock, false).await.unwrap();
+
+    let paused = stage.cluster.pause_client(&writer);
+    let mapped = mapper.open(id, Access::Write);
+    mapper.client.prepare_to_map(id).await.unwrap();
+    drop(mapped);
+    mapper.client.shutdown().await.unwrap();
+    let mut follower = Follower::new(chronicle.streams.clone(), Vec::new());
+    assert_eq!(news(&mut follower).await.unwrap()[1..3], ["Create a/f", "Abandon a/f"]);
+    match meanwhile {
+        Meanwhile::Nothing => {}
+        Meanwhile::Takeover => {
+            stage.cluster.kill_server(stage.server_of(A)).lasting(2 * READ_LEASE).await
+        }
+        Meanwhile::Move => stage.operator.client.move_dir(dir, B).await.unwrap(),
+    }
+    paused.heal();
+    if has_heard {
+        sleep(WRITE_LEASE / 2).await;
+    }
+    if end == End::IsStopped {
+        let _ = writer.client.shutdown().await;
+    }
+    drop((frame, locker));
+    sleep(2 * READ_LEASE).await;
+    let mut events = news(&mut follower).await.unwrap();
+    drop(reader);
+    sleep(READ_LEASE).await;
+    events.extend(news(&mut follower).await.unwrap().into_iter().map(|it| format!("{it}, late")));
+    events
+}
+
 #[test]
 fn a_frame_is_finished_by_a_writer_whose_right_to_write_lapsed_while_it_was_silent() {
-    for (has_heard, is_stopped) in [(false, false), (true, false), (false, true), (true, true)] {
-        close_after_a_lapse(has_heard, is_stopped, false);
-    }
+    close_after_a_lapse(Meanwhile::Nothing);
 }
 
 #[test]
 fn so_it_is_after_a_takeover() {
-    baton_known_bugs::expect_failure("W1942", "the frame's event", || {
-        close_after_a_lapse(true, false, true)
-    });
+    close_after_a_lapse(Meanwhile::Takeover);
 }
 
-fn close_after_a_lapse(has_heard: bool, is_stopped: bool, is_taken_over: bool) {
-    tell_on(&[Log::Keepers], Settings { mounts: 1.0, ..settings() }, async move |stage| {
-        let chronicle = Chronicle::found(&stage.cluster).await;
-        let [writer, mapper] = [1, 2]
-            .map(|machine| stage.cluster.client_with(0, |it| it.machine = Some(Machine(machine))));
-        let id = writer.create(chronicle.volume, &name("f"), Kind::File).await.unwrap().id;
-        let frame = writer.open(id, Access::Write);
-        frame.write(0..4).await.and(frame.sync().await).unwrap();
-        let paused = stage.cluster.pause_client(&writer);
-        let mapped = mapper.open(id, Access::Write);
-        mapper.client.prepare_to_map(id).await.unwrap();
-        drop(mapped);
-        mapper.client.shutdown().await.unwrap();
-        let mut follower = Follower::new(chronicle.streams.clone(), Vec::new());
-        assert_eq!(news(&mut follower).await.unwrap()[..2], ["Create f", "Abandon f"]);
-        if is_taken_over {
-            let _killed = stage.cluster.kill_server(stage.server_of(ROOT));
-            sleep(2 * READ_LEASE).await;
-        }
-        paused.heal();
-        if has_heard {
-            sleep(WRITE_LEASE / 2).await;
-        }
-        if is_stopped {
-            let _ = writer.client.shutdown().await;
-        }
-        drop(frame);
-        sleep(READ_LEASE).await;
-        let is_finished = news(&mut follower).await.unwrap().contains(&"Write f".to_owned());
-        assert_eq!(is_finished, !is_stopped, "the frame's event, heard: {has_heard}");
-    });
+#[test]
+fn so_it_is_after_a_move() {
+    close_after_a_lapse(Meanwhile::Move);
 }
 
 #[test]
