@@ -1,64 +1,57 @@
-//! The contract between a client and a shard.
+//! The contract between a client and a shard. `docs/protocol.md` has a glossary, and argues why these rules suffice.
 //!
-//! A **link** is one connection from one session to one shard. It delivers in order, and loses
-//! nothing until it breaks. Replies, revocations and move notices share it, so a client that
-//! applies messages in order has applied every revocation that precedes a renewal. A writer
-//! therefore waits only for the lease that a reader held when the revocation was sent.
+//! A **shard** owns some subtrees, and can **move** one to another shard. A **session** is one life of a client, and a
+//! **link** is one connection from it to a shard. A link delivers in order, and loses nothing until it breaks. So a
+//! client that has a renewal has every revocation that was sent before it, and a change waits only for the lease that
+//! a reader held when its revocation was sent.
 //!
-//! # What a client must do
-//! Everything cached about one [home](Id::home) has one **sponsor**: the link that granted it.
+//! # Caching
+//! A client caches a [`Fact`] under a [`Cap`], which the shard revokes before that fact changes. Everything cached of
+//! one [home](Id::home) has one **sponsor**: the link that granted it.
 //!
-//! 1. Use a cached fact only while its sponsor's read lease lasts. Count a lease from when the
-//!    request or renewal was first **sent**, and [shorten it](crate::shorten_for_drift). After a
-//!    lapse the cache is kept, and one renewal makes it usable again.
-//! 2. When a link breaks, drop all that it sponsors. A successor is always a new link, and knows
-//!    nothing of its predecessor's readers. A grant from another link than a home's sponsor
-//!    replaces all that was cached of that home. On [`ToClient::Resumed`], take no grant from the
-//!    reply to any request that has already been sent by another link: an `Adopted` may be lost.
-//! 3. On [`ToClient::Revoke`], drop the capability whoever sponsors it, then acknowledge on the
-//!    same link, once every cache above (the kernel's) has dropped it too. Dirty pages
-//!    are not waited for: a mapping has them only under the right to buffer, and they are written
-//!    back before that is released.
-//! 4. On [`ToClient::Moved`], the region's homes that this link sponsors are **in transit**: usable
-//!    until the lease already held runs out, and no renewal at the exporter extends that. Unless
-//!    that lease has lapsed by the exporter's count too, link to the importer and renew there, even
-//!    with nothing in transit: it takes the exporter's word, and its writers would wait.
-//! 5. On [`ToClient::Adopted`], the homes in transit under **that very move** get this link as
-//!    their sponsor. If its `Moved` has not been seen, the exporter's last grants may still be on
-//!    their way: drop the whole region, and take no grant from the reply to any request that has
-//!    already been sent. In either case drop whatever else is cached of the region.
-//! 6. Once a change is sent, take no grant of a capability named in [`Request::handled`], listings
-//!    included, from the reply to any other request first sent before the change is answered. The
-//!    answer may come from a new owner while the old owner's grant is still on its way.
-//! 7. Keep each request and resend it on a timer, with backoff, until it is answered. Never give a
-//!    change up. If its caller has gone, send it again [withdrawn](Request::WITHDRAWN). Follow
-//!    redirects, with backoff after the first few.
-//! 8. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
-//! 9. Send a [`Deadline`] ahead of every [guarded](Op::is_guarded) change, unless the link has
-//!    carried one that will still do. On `Error::Overdue`, keep the change and send it again.
-//! 10. On [`ToClient::NeverRan`], count no request as having been sent by that link.
-//! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
-//!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
-//! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
-//!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`].
-//! 13. Buffer no more than can be flushed in a write lease. A writer that takes longer is evicted.
-//! 14. After an expiry, give up a hold that had locks only once every void change has been answered,
-//!     or the last [`Deadline`] has passed. Take no other hold on that file before then.
-//! 15. Keep the last [`Reply::reach`] of each shard, and send it in [`ToShard::Seen`] ahead of anything
-//!     else on a new link. On [`ToClient::Forgotten`], stop.
-//! 16. Buffer no write, or no create, in a volume whose last [`Fact::Quota`] said that it is near that limit.
-//! 17. Drop a home from every cache before sending [`ToShard::GiveBack`]. Take no grant of it from the
-//!     reply to any request that has already been sent.
-//! 18. Delete no block that a flush has named, unless the shard has refused that flush under a hold that
-//!     still stood. `Error::Expired` is also the answer to a flush that was made, and is forgotten.
-//! 19. If its callers can outlive it, buffer nothing and lend no page before an [`Op::Mark`] covers that. Ask
-//!     [`Op::Marks`] before it vouches for a file, unless it caches an inode that came without [`Fact::Incomplete`].
+//! 1. Use a fact only while its sponsor's read lease lasts. Count that from when the request or renewal was first
+//!    sent, and [shorten it](crate::shorten_for_drift). After a lapse, one renewal makes the cache usable again.
+//! 2. When a link breaks, stop using all that it sponsors. A grant by another link replaces all that was cached of
+//!    its home.
+//! 3. On [`ToClient::Revoke`], drop the capability, whoever sponsors it. Answer on the same link, once the kernel has
+//!    dropped it too. Drop a home in the same way before a [`ToShard::GiveBack`].
+//! 4. On [`ToClient::Moved`], what this link sponsors of the region is **in transit**: it lasts only for the lease
+//!    that is already held. Unless that has ended by the shard's count too, renew at the importer, which would
+//!    otherwise wait for it.
+//! 5. On [`ToClient::Adopted`], this link sponsors what is in transit under that very move. Drop the rest of the region.
+//! 6. Take no grant that may have been overtaken. That is one in the reply to a request which was sent:
+//!    - before a change was answered, if that change has the capability in [`Request::handled`];
+//!    - before an `Adopted` whose `Moved` has not come, or before a `GiveBack` of its home;
+//!    - by another link, before a [`ToClient::Resumed`].
 //!
-//! From wire 20 on:
+//! # Requests
+//! 7. Send each request again, with backoff, until it is answered, and follow redirects. Never give a change up. If
+//!    its caller has gone, send it [withdrawn](Request::WITHDRAWN).
+//! 8. [`ToClient::StoreRefuses`] answers a change only with [`Fate::Void`]. After [`ToClient::NeverRan`], no request
+//!    counts as sent by that link.
+//! 9. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
+//! 10. Begin each new link with the shard's last [`Reply::reach`], in [`ToShard::Seen`]. On [`ToClient::Forgotten`], stop.
 //!
-//! 20. Once a hold has gone unconfirmed for half a write lease, link to every shard, and heed [`ToClient::Owns`].
-//! 21. A grant under a blank mark can lapse while its holder is silent, and a flush or a mark then gets
-//!     `Error::PastGrant`. Count on nobody else writing only after [`Op::Acquire`] with `to_keep`, or a mark of pages.
+//! # Writing
+//! A **hold** is a session's logged claim on one file. It has its locks and its [`Grant`](crate::Grant), and ends a
+//! write lease after the last request that named it. The client has then **expired**.
+//!
+//! 11. Send a [`Deadline`] ahead of each [guarded](Op::is_guarded) change, unless the link's last will still do. On
+//!     `Error::Overdue`, send the change again.
+//! 12. Buffer only while the grant allows it, and no more than can be flushed in a write lease. Buffer nothing in a
+//!     volume whose last [`Fact::Quota`] said that it is near its limit.
+//! 13. A mount's programs outlive it. So it buffers no write and lends no page before an [`Op::Mark`] covers that, or
+//!     below level 16 an [`Op::Show`]. It asks [`Op::Marks`] before it vouches for a file, unless it caches an inode
+//!     that came without [`Fact::Incomplete`].
+//! 14. Keep the writes that the store refuses, and say so by [`ToShard::Keeping`]. On `Error::Truncated`, send
+//!     [`Op::Reconcile`].
+//! 15. Delete no block that a flush has named, unless the shard has refused that flush under a hold that still stood.
+//!     `Error::Expired` can also answer a flush that was made.
+//! 16. After an expiry, give up a hold that had locks only once every earlier change is answered, or the last
+//!     `Deadline` has passed. Take no other hold on that file before then.
+//! 17. From wire 20, link to every shard once a hold is unconfirmed for half a write lease, and heed [`ToClient::Owns`].
+//! 18. From wire 20, a silent mount's grant can [lapse](crate::Grant::LAPSED) while its mark is blank. A flush or a mark
+//!     then gets `Error::PastGrant`. Only [`Op::Acquire`] with `to_keep`, or a mark of pages, keeps other writers out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -202,7 +195,7 @@ pub enum ToShard {
     },
     /// Replaces the link's last deadline, also for the changes that are already waiting.
     Deadline(Deadline),
-    /// Ignored. It keeps its place on the wire.
+    /// No client sends it, and a shard ignores it. It keeps its place on the wire.
     Settle(LogMark),
     /// Likewise.
     WaitForStore,
