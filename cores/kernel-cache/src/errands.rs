@@ -43,6 +43,8 @@ pub enum Errand {
     Pass(NodeId),
     /// See that the kernel has stored this version of the directory's attributes, without making it ask.
     Look(NodeId, Version),
+    /// Ask for the directory's attributes, and see that the kernel has taken in an answer with no timeout.
+    EndTimeout(NodeId),
 }
 
 #[derive(Default)]

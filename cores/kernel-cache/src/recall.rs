@@ -35,6 +35,8 @@ pub enum Chore {
     RenewNames(NodeId),
     /// Find out whether the kernel has stored this version of a directory's attributes.
     Look(NodeId, Version),
+    /// End the timeout of a directory's attributes, while they are still right.
+    EndTimeout(NodeId),
     /// Wait for the lock of the directory in which this file is losing a name.
     Unlink { dir: NodeId, file: Id },
     /// Bring the kernel's copy of `dir` to this place, trying until then.

@@ -16,6 +16,7 @@ use crate::hidden_root::SideDoor;
 use crate::kernel::Generation;
 use crate::pause::{Awaited, RENAME_LOCK};
 use crate::probers::Probers;
+use crate::reply::MARKED_TRANSFER;
 use crate::{Device, MountRow, NodeId, sys, wire};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
@@ -141,6 +142,12 @@ impl Visited {
     /// Makes the kernel ask us. Returns our answer, which it may have ignored.
     pub fn ask(&self) -> Result<Statx, Errno> {
         statx(&self.0, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS)
+    }
+
+    /// Makes the kernel ask us, and returns whether it then has a [marked](crate::Reply::marked_attr) answer.
+    pub fn takes_in_a_marked_answer(&self) -> Result<bool, Errno> {
+        self.ask()?;
+        Ok(self.believed()?.stx_blksize == MARKED_TRANSFER)
     }
 
     /// Returns once the kernel has given us the inode's lock. Every call that had it before has then

@@ -118,50 +118,66 @@ def own_changes_leave_a_directorys_old_times(c):
     return times_that_go_back(c, out, [lambda: os.mkdir(out + "/take"), lambda: os.rmdir(out + "/take")])
 
 
-RAISES_AND_WATCHES_MTIMES = """
+WATCHES_STALE_ATTRIBUTES = """
+#define _GNU_SOURCE
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
-enum { COUNT = 600 };
-int directories[COUNT];
-_Atomic long latest[COUNT], turn;
+_Atomic int watched = -1, looks;
 
-void look(void) {
-    struct stat shown;
-    long at = turn % COUNT, before = latest[at];
-    if (fstat(directories[at], &shown)) exit(2);
-    if (shown.st_mtime < before) exit(1);
-    if (shown.st_mtime > before) latest[at] = shown.st_mtime;
+/* Such a walk makes the test that `stat` makes, but fails where that would wait for the mount. */
+int is_trusted(int dir) {
+    struct open_how how = {.flags = O_PATH, .resolve = RESOLVE_CACHED};
+    int found = syscall(SYS_openat2, dir, ".", &how, sizeof how);
+    return found >= 0 && !close(found);
 }
 
-void *watch(void *nothing) { for (;;) look(); }
+void *watch(void *nothing) {
+    for (int dir;; looks++)
+        if ((dir = watched) >= 0 && is_trusted(dir)) exit(1);
+}
 
+/* Takes the watched mount, the mount that changes, the number of turns, and the process to pause or 0. */
 int main(int count, char **words) {
-    pthread_t watcher;
+    int other = open(words[2], O_PATH), paused = atoi(words[4]);
     char path[4096];
-    for (int at = 0; at < COUNT; at++)
-        sprintf(path, "%s/%d", words[1], at), mkdir(path, 0755), directories[at] = open(path, O_RDONLY);
-    pthread_create(&watcher, 0, watch, 0), pthread_create(&watcher, 0, watch, 0);
-    for (; turn < atoi(words[2]); turn++) {
-        for (int times = 0; times < 12; times++) look();
-        usleep(1500), look();
-        struct timespec later[2] = {{4000000000 + turn}, {4000000000 + turn}};
-        if (futimens(directories[turn % COUNT], later)) exit(2);
+    struct stat shown;
+    pthread_t watcher;
+    pthread_create(&watcher, 0, watch, 0);
+    for (int turn = 0; turn < atoi(words[3]); turn++) {
+        sprintf(path, "%s/XXXXXX", words[1]);
+        int dir = open(mkdtemp(path), O_PATH);
+        while (!is_trusted(dir))
+            if (fstat(dir, &shown)) exit(2);
+        if (paused) kill(paused, SIGSTOP), usleep(250000), kill(paused, SIGCONT), usleep(20000);
+        if (strcmp(words[1], words[2]) ? fchmodat(other, strrchr(path, '/') + 1, 0750, 0) : mkdirat(dir, "take", 0755)) exit(2);
+        watched = dir;
+        for (int before = looks; looks < before + 2;) usleep(50);
+        /* These are too few requests to earn a new timeout. */
+        if (fstat(dir, &shown) || utimensat(dir, "", 0, AT_EMPTY_PATH)) exit(2);
+        watched = -1;
     }
 }
 """
 
 
-@case("--servers", "1", "--mounts", "1", bug="W483", promise="D5", busy=True, fails="sometimes")
-def utimes_shows_a_directorys_old_mtime_for_an_instant(c):
-    """Each directory is looked at until its attributes have a timeout. About one turn in ten thousand meets the gap, so BATON_TURNS can ask for more."""
-    status = run(compiled(c, RAISES_AND_WATCHES_MTIMES), c.a, os.environ.get("BATON_TURNS", "600"), seconds=600)
-    assert status in (0, 1)
-    if status:
-        return "a directory's mtime has only been raised, and a `stat` showed it going back"
+@case("--servers", "1", bug="W483", promise="D5", busy=True)
+def stale_attributes_of_a_directory_are_trusted_for_an_instant(c):
+    """A `stat` meets that instant once in ten thousand times, since it can look only once for each request.
+    A mount that has been paused cannot end the timeout before the change, and must wait it out."""
+    program = compiled(c, WATCHES_STALE_ATTRIBUTES)
+    for changer, turns, paused in [(c.a, 100, 0), (c.b, 100, 0), (c.b, 1, c.pid("mount-0"))]:
+        status = run(program, c.a, changer, str(turns), str(paused), seconds=120)
+        assert status in (0, 1)
+        if status:
+            return f"after a change through {changer}, the kernel took a directory's old attributes for valid"
 
 
 @case(bug="W608", promise="D5")

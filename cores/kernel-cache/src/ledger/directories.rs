@@ -1,25 +1,37 @@
 //! When a directory's attributes may have a timeout. A file's never have one.
 //!
-//! Linux takes an answer in field by field, and a `stat` reads them without a lock. It marks the attributes
-//! valid first, then sets their timeout, and stores the times last. So for a moment the old times are valid, under
-//! the old timeout and then under the new one, while another `stat` may have shown the new times from its own answer.
+//! Linux takes an answer in field by field, and a `stat` reads them without a lock. It marks the attributes valid
+//! first, then sets their timeout, and stores the times last. So for a moment the old fields are valid, under the old
+//! timeout and then under the new one, although a notice has said that they are stale. No notice ends a timeout.
 //!
-//! Hence the kernel must ignore a change for as long as the last timeout may run, and gets the next timeout only
-//! once it has been seen to have stored that change. `journal/attribute-timeouts.md` has the alternatives.
+//! Hence **the kernel takes in no answer while its copy may be stale and its timeout may run**, and gets the next
+//! timeout only once it has been seen to have stored the change. So that this seldom holds anybody up, we end the
+//! timeout just before the copy becomes stale. `journal/attribute-timeouts.md` has the alternatives.
 
 use std::time::Duration;
 
+use baton_client_core::Attr;
 use baton_protocol::{Inode, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
-use crate::errands::Version;
+use super::{Ledger, RequestContext};
+use crate::errands::{Errand, Version};
 use crate::node_id::NodeId;
 use crate::recall::Chore;
 use crate::timing::MARGIN;
 
 /// So many requests with no change among them are worth a look at what the kernel has.
 const REQUESTS_FOR_A_LOOK: u32 = 4;
+
+/// What the kernel has under a directory's last timeout.
+#[derive(Default)]
+enum Timed {
+    #[default]
+    Nothing,
+    /// These attributes, which are right until that lease ends.
+    Leased(Attr, Tick),
+    Stale,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Directory {
@@ -30,9 +42,15 @@ pub(super) struct Directory {
     #[serde(skip)]
     requests: u32,
     last_timeout: Duration,
-    /// A late thread may start a timeout just before the notice that would void it.
+    /// A late thread may start a timeout just before the notice that would void it. This stays when a timeout is
+    /// ended, so that a directory which keeps changing does not get one after another.
     #[serde(skip)]
     may_run_until: Tick,
+    #[serde(skip)]
+    timed: Timed,
+    /// A [`Chore::EndTimeout`] is under way.
+    #[serde(skip)]
+    is_ending: bool,
 }
 
 impl Directory {
@@ -40,41 +58,91 @@ impl Directory {
         Directory { told: Version::of(inode), ..Directory::default() }
     }
 
-    /// Returns whether the kernel is known to have these attributes already.
+    /// Returns whether these attributes may have a timeout, since the kernel is known to have them already.
     pub fn tell(&mut self, inode: &Inode) -> bool {
         if self.told != Version::of(inode) {
             (self.told, self.has_changed, self.requests) = (Version::of(inode), true, 0);
         }
-        !self.has_changed
+        !self.has_changed && !self.is_ending
     }
 
-    /// A notice has just ended the last timeout.
-    pub fn was_recalled(&mut self, now: Tick) {
+    /// Another process has given the last timeout, and has just sent its notice.
+    pub fn inherit(&mut self, now: Tick) {
         if !self.last_timeout.is_zero() {
-            self.may_run_until = now + self.last_timeout + MARGIN;
+            (self.timed, self.may_run_until) = (Timed::Stale, now + self.last_timeout + MARGIN);
         }
     }
 
-    pub fn promise(&mut self, timeout: Duration, until: Tick, now: Tick) {
-        let is_running = now < self.may_run_until;
+    /// Returns the timeout for attributes whose lease ends then. It is half of what the lease allows, so that it
+    /// ends in time even if it starts just before the deputy's notice.
+    pub fn promise(&mut self, inode: &Inode, until: Tick, now: Tick) -> Duration {
+        let (timeout, is_running) = ((until - (now + MARGIN)) / 2, now < self.may_run_until);
         self.last_timeout = if is_running { self.last_timeout.max(timeout) } else { timeout };
-        self.may_run_until = self.may_run_until.max(until + timeout);
+        self.may_run_until = self.may_run_until.max(until);
+        self.timed = Timed::Leased(inode.clone().into(), until);
+        timeout
+    }
+
+    fn leased(&self, now: Tick) -> Option<&Attr> {
+        match &self.timed {
+            Timed::Leased(attr, until) if now < *until => Some(attr),
+            _ => None,
+        }
     }
 }
 
 impl Ledger {
-    /// Whether a notice must make the kernel ignore an answer with these attributes. A new mode or owner
-    /// has to get through, since the kernel judges calls by those.
+    /// Whether a notice must make the kernel ignore an answer with these attributes.
     pub fn must_be_ignored(&mut self, node: NodeId, inode: &Inode, now: Tick) -> bool {
-        let may_lack_mode = self.may_lack_mode(node, inode);
-        let Some(dir) = self.directory(node) else { return false };
-        let is_news = dir.has_changed || dir.told != Version::of(inode);
-        if !is_news || may_lack_mode {
-            return false;
+        match self.directory(node).and_then(|it| it.leased(now)) {
+            Some(leased) => Version::of(leased) != Version::of(inode),
+            None => self.ignores_attrs_until(node, now).is_some(),
         }
-        // No timeout starts after that notice.
-        dir.may_run_until = dir.may_run_until.min(now + dir.last_timeout + MARGIN);
-        now < dir.may_run_until
+    }
+
+    /// Until when the kernel must take in no attributes of this node, if it must not now.
+    pub(crate) fn ignores_attrs_until(&self, node: NodeId, now: Tick) -> Option<Tick> {
+        let dir = self.nodes.get(&node)?.directory.as_ref()?;
+        let is_stale = !matches!(dir.timed, Timed::Nothing) && dir.leased(now).is_none();
+        (is_stale && now < dir.may_run_until).then_some(dir.may_run_until)
+    }
+
+    /// Whether the kernel's copy is right, and has a timeout that may run.
+    pub fn can_end_timeout(&self, node: NodeId, now: Tick) -> bool {
+        self.nodes.get(&node).and_then(|it| it.directory.as_ref()?.leased(now)).is_some()
+    }
+
+    /// Returns the chore, unless it is under way. No timeout is given until it ends.
+    pub(crate) fn begin_to_end_timeout(&mut self, node: NodeId) -> Option<Chore> {
+        let was_ending = std::mem::replace(&mut self.directory(node)?.is_ending, true);
+        (!was_ending).then_some(Chore::EndTimeout(node))
+    }
+
+    /// The answer, if the request is that chore's. It repeats what the kernel has, so a `stat` may meet either.
+    pub fn attrs_to_end_timeout(&mut self, context: &RequestContext, now: Tick) -> Option<Attr> {
+        self.errands.of(context.thread).filter(|it| matches!(it, Errand::EndTimeout(_)))?;
+        self.directory(context.node)?.leased(now).cloned()
+    }
+
+    /// The end of a [`Chore::EndTimeout`]. If it has failed, the timeout is left to run out.
+    pub(crate) fn has_tried_to_end_timeout(&mut self, node: NodeId, has_ended: bool) {
+        if let Some(dir) = self.directory(node).filter(|it| it.is_ending) {
+            (dir.is_ending, dir.timed) =
+                (false, if has_ended { Timed::Nothing } else { Timed::Stale });
+        }
+    }
+
+    /// For before the notice which says that the attributes are stale. Returns whether they may have a timeout.
+    pub(crate) fn outdate(&mut self, node: NodeId) -> bool {
+        let timed = self.directory(node).filter(|it| !matches!(it.timed, Timed::Nothing));
+        timed.map(|dir| dir.timed = Timed::Stale).is_some()
+    }
+
+    /// For after that notice, since no timeout starts later.
+    pub(crate) fn has_outdated(&mut self, node: NodeId, now: Tick) {
+        if let Some(dir) = self.directory(node).filter(|it| matches!(it.timed, Timed::Stale)) {
+            dir.may_run_until = dir.may_run_until.min(now + dir.last_timeout + MARGIN);
+        }
     }
 
     /// Counts a request for a directory's attributes.

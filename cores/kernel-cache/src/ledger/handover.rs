@@ -29,7 +29,7 @@ impl Ledger {
                 self.live.insert(node);
             }
             known.gate.iter_mut().for_each(|it| it.abandon_drop());
-            known.directory.iter_mut().for_each(|it| it.was_recalled(now));
+            known.directory.iter_mut().for_each(|it| it.inherit(now));
             known.used_at = known.directory.is_some().then_some(now);
             known.pages.revoked();
             if known.pages.was_ever_filled() {

@@ -101,16 +101,16 @@ fn only_a_directorys_attributes_get_a_timeout() {
     let nodes =
         [("f", file(2)), ("d", directory(3))].map(|(text, it)| look_up(&mut ledger, text, it).node);
     let timeouts = nodes.map(|node| attr_timeout(&mut ledger, node, &Inode::default(), NOW));
-    assert_eq!(timeouts, [Duration::ZERO, LEASE - MARGIN]);
+    assert_eq!(timeouts, [Duration::ZERO, (LEASE - MARGIN) / 2]);
 }
 
 #[test]
 fn a_directorys_change_is_ignored_while_a_timeout_may_run_and_gets_none_until_it_is_stored() {
     let mut ledger = ledger(Naming::Long);
-    let (new, later) = (Inode { nlink: 3, ..Inode::default() }, NOW + LEASE);
+    let (new, later) = (Inode { mode: 0o700, nlink: 3, ..Inode::default() }, NOW + LEASE);
     assert!(!gate_timeout(&mut ledger).is_zero());
     assert!(!ledger.must_be_ignored(ROOT, &Inode::default(), NOW));
-    assert!(!ledger.must_be_ignored(ROOT, &Inode { mode: 0o700, ..new.clone() }, NOW));
+    assert!(ledger.outdate(ROOT) && ledger.must_be_ignored(ROOT, &Inode::default(), NOW));
     for (now, is_ignored) in [(NOW, true), (later.earlier_by(MARGIN), true), (later, false)] {
         assert_eq!(ledger.must_be_ignored(ROOT, &new, now), is_ignored);
         assert!(attr_timeout(&mut ledger, ROOT, &new, now).is_zero());
@@ -120,6 +120,21 @@ fn a_directorys_change_is_ignored_while_a_timeout_may_run_and_gets_none_until_it
         let Some(Chore::Look(ROOT, version)) = look else { panic!("{look:?}") };
         ledger.has_looked(ROOT, version, is_stored);
         assert_eq!(attr_timeout(&mut ledger, ROOT, &new, later).is_zero(), !is_stored);
+    }
+}
+
+#[test]
+fn only_a_timeout_that_is_seen_to_have_ended_is_not_waited_out() {
+    for has_ended in [false, true] {
+        let mut ledger = ledger(Naming::Long);
+        gate_timeout(&mut ledger);
+        assert!(ledger.can_end_timeout(ROOT, NOW) && !ledger.can_end_timeout(ROOT, NOW + LEASE));
+        let chores = [(); 2].map(|()| ledger.begin_to_end_timeout(ROOT));
+        assert_eq!(chores, [Some(Chore::EndTimeout(ROOT)), None]);
+        assert!(gate_timeout(&mut ledger).is_zero());
+        ledger.has_tried_to_end_timeout(ROOT, has_ended);
+        ledger.outdate(ROOT);
+        assert_eq!(ledger.ignores_attrs_until(ROOT, NOW), (!has_ended).then_some(NOW + LEASE));
     }
 }
 

@@ -110,7 +110,10 @@ impl Driver for Mount {
                 Errand::Expire { dir, name, .. } => {
                     caller.walk(&(dir, name)).await.is_ok() && trusts_no_name(&task)
                 }
-                Errand::Carry { .. } | Errand::Pass(_) | Errand::Look(..) => {
+                Errand::Carry { .. }
+                | Errand::Pass(_)
+                | Errand::Look(..)
+                | Errand::EndTimeout(_) => {
                     unreachable!("{errand:?}")
                 }
                 Errand::Move { parent, name, .. } => {

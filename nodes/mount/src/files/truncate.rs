@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, SetAttr};
-use baton_kernel_cache::{Busy, Pages};
+use baton_kernel_cache::{Busy, Pages, duties};
 use baton_protocol::Id;
 use tokio::time::timeout;
 
@@ -31,6 +31,7 @@ impl Files {
                 self.follow_stores(node).await;
             }
             let mut attr = change().await?;
+            duties::outwait_timeout(&*self.caches, node).await;
             self.caches.before_setting((node, caller.thread), &mut attr).await;
             return Ok(attr);
         };

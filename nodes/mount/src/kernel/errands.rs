@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId, Visited, apart, this_thread};
 use baton_kernel_cache::{Errand, Place, Version};
+use baton_net::clock::tick as now;
 use baton_protocol::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Caches;
+use super::{ATTEMPTS, Caches};
 use crate::caller::stacks;
 use crate::threads::Pool;
 
@@ -94,6 +95,16 @@ impl Caches {
                 (Version { ctime, mtime, nlink: it.stx_nlink } == version)
                     .then_some(())
                     .ok_or(Errno::AGAIN)
+            }
+            Errand::EndTimeout(dir) => {
+                self.ledger().errands().arrive(thread, errand.clone());
+                let visited = self.inode_probe.visit(dir)?;
+                for _ in (0..ATTEMPTS).take_while(|_| self.ledger().can_end_timeout(dir, now())) {
+                    if visited.takes_in_a_marked_answer()? {
+                        return Ok(());
+                    }
+                }
+                Err(Errno::AGAIN)
             }
             Errand::Pass(dir) => {
                 self.ledger().errands().arrive(thread, errand.clone());

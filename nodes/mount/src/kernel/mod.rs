@@ -41,6 +41,8 @@ use crate::threads::{Outcome, Pool};
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 /// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
 pub const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
+/// To have the kernel take in an answer. Each fails only if something else touches the inode at that very time.
+const ATTEMPTS: usize = 100;
 const SLOW_RECALL: Duration = Duration::from_secs(1);
 const RECALLED_AT_ONCE: usize = 1024;
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -126,7 +128,8 @@ impl Caches {
     /// it is made. So the kernel forgets the old attributes first, and asks each time while the result lasts.
     pub async fn changing(self: &Arc<Self>, node: NodeId) -> impl Sized {
         let changing = self.writing(node).await;
-        self.forget_attrs(node);
+        Box::pin(self.recall(Recall { attrs: [node].into_iter().collect(), ..Recall::default() }))
+            .await;
         changing
     }
 
@@ -146,6 +149,7 @@ impl Caches {
                 && self.pages(node, |pages| !pages.has_transfers())
             {}
         });
+        duties::end_timeouts(&**self, &recall).await;
         duties::recall(&**self, &recall);
         pages.boxed().await;
         let took = now() - began;

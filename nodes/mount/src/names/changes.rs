@@ -53,10 +53,7 @@ impl<'a, 'b> Attempts<'a, 'b> {
     fn admit(&self, entries: &[Option<Entry>]) -> baton_client::Result<()> {
         let ChangingNames { names, change, .. } = &mut **self.changing.lock();
         let verdict = names.caches.ledger().attempt(change, entries, self.removes);
-        verdict
-            .iter()
-            .flat_map(|it| it.attrs.iter())
-            .for_each(|it| _ = names.caches.forget_attrs(*it));
+        verdict.iter().for_each(|recall| duties::recall(&*names.caches, recall));
         *self.refusal.lock() = verdict.err();
         self.refusal.lock().as_ref().map_or(Ok(()), |_| Err(Refusal::Stale.into()))
     }
@@ -81,8 +78,7 @@ impl Names {
         // The kernel drops their times only afterwards, and then still takes in an older answer. It
         // holds these inodes, so a notice is sure to find them.
         for &node in &touched {
-            _ = self.caches.ledger().attrs_changing(node);
-            self.caches.forget_attrs(node);
+            recall.attrs.extend(self.caches.ledger().attrs_changing(node).attrs);
         }
         let mut changing = ChangingNames { names: self, change, touched, chore: None };
         self.caches.recall(recall).await;

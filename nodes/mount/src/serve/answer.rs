@@ -36,6 +36,8 @@ pub enum Answer {
     Attr(Leased<Attr>),
     /// For a read, a seek or a call of our own. The kernel must take the size in, and shows nobody the rest.
     Size(Leased<Attr>),
+    /// What the kernel has already, to end its timeout.
+    Marked(Attr),
     /// From `setattr`.
     Changed(Leased<Attr>),
     LookedUp(LookedUp),
@@ -82,7 +84,8 @@ impl FileSystem {
             Answer::Attr(attr) | Answer::Size(attr) | Answer::Changed(attr)
                 if attr.value.nlink == 0 =>
             {
-                self.files.note_lost_name(context.id)
+                self.files.note_lost_name(context.id);
+                context.id.is_directory().then(|| caches.screen(context.node, &attr.value));
             }
             Answer::Size(attr) if context.id.is_directory() => {
                 caches.screen(context.node, &attr.value)
@@ -124,6 +127,7 @@ impl FileSystem {
             Answer::Conflict(lock) => reply.conflict(lock),
             Answer::Space(space) => reply.space(&space),
             Answer::Attr(attr) => reply.attr(&attr.value, caches.promise_attrs(context, &attr)),
+            Answer::Marked(attr) => reply.marked_attr(&attr),
             Answer::Size(mut attr) => {
                 let unlinks =
                     if attr.value.nlink > 0 { caches.ledger().unlinks_of(context.id) } else { 0 };

@@ -3,6 +3,7 @@
 use baton_client::Reader;
 use baton_fuse::{Caller, Errno, NodeId, Operation};
 use baton_kernel_cache::RequestContext;
+use baton_net::clock::tick as now;
 use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
 
@@ -98,6 +99,9 @@ impl FileSystem {
             FsyncDir => done(client.sync_file(id).await),
 
             GetAttr { handle } => {
+                if let Some(attr) = self.caches.ledger().attrs_to_end_timeout(&context, now()) {
+                    return Ok(Answer::Marked(attr));
+                }
                 let mut attr = names.attributes(&context, caller, handle.is_some()).await?;
                 match handle {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
