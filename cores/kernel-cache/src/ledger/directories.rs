@@ -66,6 +66,11 @@ impl Directory {
         !self.has_changed && !self.is_ending
     }
 
+    /// A directory that we have made is about to be filled, so a timeout would only have to be ended.
+    pub fn expect_a_change(&mut self) {
+        self.has_changed = true;
+    }
+
     /// Another process has given the last timeout, and has just sent its notice.
     pub fn inherit(&mut self, now: Tick) {
         if !self.last_timeout.is_zero() {
