@@ -17,7 +17,7 @@ One notice for each of those inodes. While a change waits, paths through its dir
 With the fix, the file's case failed once in a run of the whole suite on an overloaded machine, by 7.8 ms. That was not traced, and seven other runs passed.
 Our guess: Linux marks attributes valid before it stores their times, and a cached `stat` takes no lock. If so, only a timeout of zero ends it, as for [K24](K24-attributes-of-a-starved-thread.md).
 With that timeout, which was then undone, both races passed once. That is too few to show that so rare a failure had gone.
-That guess fits the kernel's source, and release 0.3.0 [changes the timeouts](../attribute-timeouts.md) for it.
+That guess fits the kernel's source, and release 0.3.0 [changes the timeouts](../attribute-timeouts.md) for it. A directory's `chmod`, `chown` and `utimes` [kept the gap](../attribute-timeouts.md#answers-that-must-get-through) for longest.
 
 ## Tests
 The case `kernel_keeps_a_files_times_through_its_own_unlink`. The races `own_links_and_renames_set_a_files_ctime_back` and `own_changes_leave_a_directorys_old_times` both failed within seconds without the first fix. With only that, the second failed in two runs of six.
