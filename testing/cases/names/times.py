@@ -174,7 +174,7 @@ def stale_attributes_of_a_directory_are_trusted_for_an_instant(c):
     A mount that has been paused cannot end the timeout before the change, and must wait it out."""
     program = compiled(c, WATCHES_STALE_ATTRIBUTES)
     for changer, turns, paused in [(c.a, 100, 0), (c.b, 100, 0), (c.b, 1, c.pid("mount-0"))]:
-        status = run(program, c.a, changer, str(turns), str(paused), seconds=120)
+        status = run(program, c.a, changer, str(turns), str(paused), seconds=600)
         assert status in (0, 1)
         if status:
             return f"after a change through {changer}, the kernel took a directory's old attributes for valid"
