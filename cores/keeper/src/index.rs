@@ -44,7 +44,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub positions: Range<u64>,
-    /// The number of the swap for which it was written, and its writer's nonce.
+    /// The number of the swap for which it was written, and its writer's nonce or, in a spare name, one made from that.
     pub swap: u64,
     pub nonce: u64,
 }

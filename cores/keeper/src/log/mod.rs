@@ -322,6 +322,7 @@ impl Log for Replicated {
         self.advance(out);
         if let Phase::Owner(owner) = &mut self.phase {
             due = owner.poll(now, &mut self.cx, out);
+            due = due.into_iter().chain(owner.poll_late_runs(now, &mut self.cx, out)).min();
         }
         due.into_iter().chain(self.cx.notes.poll(now)).min()
     }

@@ -28,6 +28,8 @@ const WINDOW: usize = 32;
 const WINDOW_THROUGH_THE_STORE: usize = 64;
 /// No record is taken while the index names this many runs. Checkpoints come long before that.
 const RUNS_MAX: usize = 1 << 16;
+/// Beyond so many puts that a spare name has beaten, the oldest is given up. The sweep finds it if it lands.
+const BEATEN_MAX: usize = 8;
 
 pub(super) struct Owner {
     writer: Writer,
@@ -55,6 +57,8 @@ pub(super) struct Owner {
     pub trim_below: u64,
     /// Runs to delete once the swap that dropped them is noted. The sweep finds any that a crash leaves.
     trimmed: Vec<(u64, Run)>,
+    /// The puts of runs that no index will name. Each is deleted once it has landed.
+    beaten: VecDeque<(Tag, Run)>,
     pub segments: u64,
 }
 
@@ -87,6 +91,7 @@ impl Owner {
             need_drained: 0,
             trim_below: 0,
             trimmed: Vec::new(),
+            beaten: VecDeque::new(),
             segments: 0,
         }
     }
@@ -171,7 +176,10 @@ impl Owner {
         answer: Answer,
         cx: &mut Context,
     ) -> Result<(), SwapLost> {
-        let Some(drain) = self.drain.take_if(|it| it.stored(tag)) else { return Ok(()) };
+        let Some(drain) = self.drain.take_if(|it| it.stored(tag)) else {
+            self.note_beaten_runs(tag);
+            return Ok(());
+        };
         let Answer::Won(version) = answer else { return Err(SwapLost) };
         let Drain { index, changes_segment, trimmed, look, .. } = drain;
         self.drains_took = [self.drains_took[1], now - self.drain_began];
@@ -193,6 +201,15 @@ impl Owner {
         cx.notes.poll(now);
         self.send_records(now, cx);
         Ok(())
+    }
+
+    fn note_beaten_runs(&mut self, answered: Tag) {
+        self.beaten.extend(self.drain.iter_mut().flat_map(|it| it.beaten.drain(..)));
+        let place = self.beaten.iter().position(|(tag, _)| *tag == answered);
+        if let Some((_, run)) = place.and_then(|it| self.beaten.remove(it)) {
+            assert!(!self.index.runs.contains(&run), "the log needs {run:?}");
+            self.trimmed.push((0, run));
+        }
     }
 
     /// Keepers get the records below `end` that no segment has had, just before the note that shares their sync.
@@ -269,6 +286,23 @@ impl Owner {
         let drain_at = self.undrained.front().map(|(_, at)| *at + limits.drain);
         let due = late_at.into_iter().chain(drain_at).filter(|at| now < *at);
         due.chain(self.left_out.next_return(now)).min()
+    }
+
+    /// Writes late runs under spare names. Returns when the next is due.
+    pub fn poll_late_runs(
+        &mut self,
+        now: Tick,
+        cx: &mut Context,
+        out: &mut Vec<Output>,
+    ) -> Option<Tick> {
+        let excess = self.beaten.len().saturating_sub(BEATEN_MAX);
+        out.extend(self.beaten.drain(..excess).map(|(tag, _)| Output::Cancel(tag)));
+        let patience = (2 * cx.setup.limits.repeat).max(4 * self.drain_time());
+        let drain = self.drain.as_mut()?;
+        while drain.spare_name_at(self.drain_began, patience)? <= now {
+            drain.try_a_spare_name(cx, out);
+        }
+        drain.spare_name_at(self.drain_began, patience)
     }
 
     fn begin_drain(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Drain> {

@@ -743,3 +743,44 @@ fn the_count_of_logs_vouches_for_none_that_existed() {
         assert!(matches!(waits(&world, next), Some(Wait::Vouching(_))));
     });
 }
+
+/// Writes for ten times as long as the log may be ahead of the store. Returns how many records it had no room for.
+fn refusals_while_unavailable(world: &mut World, server: usize, keys: fn(&str) -> bool) -> usize {
+    world.is_unavailable = keys;
+    let is_refused = |_: &u128| {
+        world.run(10);
+        !world.append(server, 40)
+    };
+    let refusals = (0..LIMITS.undrained_time.as_millis()).filter(is_refused).count();
+    world.is_unavailable = |_| false;
+    world.run(100);
+    refusals
+}
+
+fn in_one_group_of_eight(key: &str) -> bool {
+    key.starts_with("run/") && key.bytes().map(usize::from).sum::<usize>() % 8 == 0
+}
+
+#[test]
+fn a_log_goes_on_while_the_store_keeps_some_of_its_runs_waiting() {
+    let (mut world, server) = serving(3);
+    assert_eq!(refusals_while_unavailable(&mut world, server, in_one_group_of_eight), 0);
+
+    let named = world.index().runs;
+    assert!(named.iter().any(|it| it.nonce != named[0].nonce), "no run was late");
+    let stored = world.store.objects.keys().filter(|it| it.starts_with("run/"));
+    assert_eq!(stored.count(), named.len(), "the late copies have been deleted");
+    let end = world.servers[&server].next;
+    let successor = take_over(&mut world);
+    assert!(world.servers[&successor].is_serving && world.servers[&successor].next == end + 1);
+}
+
+#[test]
+fn a_log_goes_on_while_the_store_keeps_its_index_waiting() {
+    let (mut world, server) = serving(3);
+    let refusals = refusals_while_unavailable(&mut world, server, |key| key.starts_with("index/"));
+    write(&mut world, server);
+    baton_known_bugs::expect_failure("H1860", "it has taken no records", || {
+        assert!(refusals == 0, "it has taken no records");
+    });
+}

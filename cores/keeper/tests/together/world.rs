@@ -65,6 +65,8 @@ pub struct World {
     starts: usize,
     /// What is sent to these waits.
     pub frozen: BTreeSet<Node>,
+    /// So do the store's operations on the keys of which this is true.
+    pub is_unavailable: fn(&str) -> bool,
     /// Nothing passes between these servers and keepers.
     pub cut: BTreeSet<(usize, usize)>,
     /// These disks finish no sync.
@@ -99,6 +101,7 @@ impl World {
             listed: vec![0, 1, 2],
             starts: 0,
             frozen: BTreeSet::new(),
+            is_unavailable: |_| false,
             cut: BTreeSet::new(),
             stalled: BTreeSet::new(),
             lags: BTreeMap::new(),
@@ -230,6 +233,7 @@ impl World {
         let due = Vec::from_iter(self.packets.extract_if(..(self.now, u64::MAX), |_, packet| {
             !self.frozen.contains(&match *packet {
                 Packet::ToKeeper { keeper, .. } => Node::Keeper(keeper),
+                Packet::ToStore { ref op, .. } if (self.is_unavailable)(op.key()) => return false,
                 Packet::ToStore { .. } => Node::Store,
                 Packet::FromKeeper { server, .. } | Packet::FromStore { server, .. } => {
                     Node::Server(server)
