@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use async_trait::async_trait;
-
-use crate::{Listing, Share, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage};
+use crate::{Store, StoreError, StoreOp, StoreReply, StoreResult, Wrapper};
 
 /// A store that counts the operations that succeed.
 pub struct Counted {
@@ -29,9 +27,12 @@ impl Counted {
     }
 }
 
-#[async_trait]
-impl Store for Counted {
-    async fn execute(&self, op: StoreOp) -> StoreResult {
+impl Wrapper for Counted {
+    fn inner(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    async fn on_execute(&self, op: StoreOp) -> StoreResult {
         let reply = self.store.execute(op).await?;
         match &reply {
             StoreReply::Found { body, .. } => {
@@ -43,29 +44,9 @@ impl Store for Counted {
         Ok(reply)
     }
 
-    async fn duplicate(&self, block: crate::Duplicate) -> Result<bool, StoreError> {
+    async fn on_duplicate(&self, block: crate::Duplicate) -> Result<bool, StoreError> {
         let is_copied = self.store.duplicate(block).await?;
         self.writes.fetch_add(is_copied.into(), Relaxed);
         Ok(is_copied)
-    }
-
-    fn list(&self, prefix: &str) -> Listing {
-        self.store.list(prefix)
-    }
-
-    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
-        self.store.tour(prefix, from, share)
-    }
-
-    async fn usage(&self) -> Result<Usage, StoreError> {
-        self.store.usage().await
-    }
-
-    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
-        self.store.metadata_usage().await
-    }
-
-    async fn keep_reserve(&self) -> Result<(), StoreError> {
-        self.store.keep_reserve().await
     }
 }

@@ -14,13 +14,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::anyhow;
-use async_trait::async_trait;
 use baton_net::clock;
 use baton_protocol::codec::unseal;
 use baton_protocol::{Level, Tick};
-use baton_store::{
-    Listing, Owner, Share, Store, StoreError, StoreOp, StoreReply, StoreResult, Tour, Usage,
-};
+use baton_store::{Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Wrapper};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -182,9 +179,12 @@ async fn watch(guarded: Weak<Guarded>) {
     }
 }
 
-#[async_trait]
-impl Store for Guarded {
-    async fn execute(&self, op: StoreOp) -> StoreResult {
+impl Wrapper for Guarded {
+    fn inner(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    async fn on_execute(&self, op: StoreOp) -> StoreResult {
         if matches!(&op, StoreOp::Get { key } if key == credentials::KEY) {
             return self.unless_newer(credentials::KEY, self.read_authority().await?);
         }
@@ -207,31 +207,11 @@ impl Store for Guarded {
         self.unless_newer(&key, result?)
     }
 
-    async fn duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
+    async fn on_duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
         if self.is_authority_refused.load(Relaxed) {
             self.read_authority().await?;
         }
         self.admit(Half::Data, false).await?;
         self.store.duplicate(block).await
-    }
-
-    fn list(&self, prefix: &str) -> Listing {
-        self.store.list(prefix)
-    }
-
-    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
-        self.store.tour(prefix, from, share)
-    }
-
-    async fn usage(&self) -> Result<Usage, StoreError> {
-        self.store.usage().await
-    }
-
-    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
-        self.store.metadata_usage().await
-    }
-
-    async fn keep_reserve(&self) -> Result<(), StoreError> {
-        self.store.keep_reserve().await
     }
 }

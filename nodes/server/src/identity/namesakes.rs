@@ -12,15 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use async_trait::async_trait;
 use baton_net::admin::{Reply, Request};
 use baton_net::greeting::Purpose;
 use baton_net::{Dialer, Server, clock};
 use baton_protocol::Tick;
 use baton_protocol::codec::unseal;
 use baton_store::{
-    Bucket, Condition, Listing, Owner, Share, Store, StoreError, StoreOp, StoreReply, StoreResult,
-    Tour, Usage, Version, metadata_probe_key, probe_key,
+    Bucket, Condition, Owner, Store, StoreError, StoreOp, StoreReply, StoreResult, Version,
+    Wrapper, metadata_probe_key, probe_key,
 };
 use futures::StreamExt;
 use futures::future::{join_all, select_all, try_join_all};
@@ -239,38 +238,21 @@ enum Age {
     Younger,
 }
 
-#[async_trait]
-impl Store for Compared {
-    async fn execute(&self, op: StoreOp) -> StoreResult {
+impl Wrapper for Compared {
+    fn inner(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    async fn on_execute(&self, op: StoreOp) -> StoreResult {
         if let StoreOp::Put { key, .. } = &op {
             self.admit_write(key).await?;
         }
         self.store.execute(op).await
     }
 
-    async fn duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
+    async fn on_duplicate(&self, block: baton_store::Duplicate) -> Result<bool, StoreError> {
         self.admit_write(&block.to).await?;
         self.store.duplicate(block).await
-    }
-
-    fn list(&self, prefix: &str) -> Listing {
-        self.store.list(prefix)
-    }
-
-    fn tour(&self, prefix: &str, from: &str, share: Share) -> Tour {
-        self.store.tour(prefix, from, share)
-    }
-
-    async fn usage(&self) -> Result<Usage, StoreError> {
-        self.store.usage().await
-    }
-
-    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
-        self.store.metadata_usage().await
-    }
-
-    async fn keep_reserve(&self) -> Result<(), StoreError> {
-        self.store.keep_reserve().await
     }
 }
 
