@@ -167,7 +167,8 @@ impl Balancer {
             && self.planned.front().is_some_and(|next| self.is_clear(next.dir))
             && let Some(wish) = self.planned.pop_front()
         {
-            if !rules.drained.contains(&wish.to) && owner(&rules.pins, wish.dir).is_none() {
+            let may_import = !rules.drained.contains(&wish.to) && !self.slow.contains(&wish.to);
+            if may_import && owner(&rules.pins, wish.dir).is_none() {
                 self.resting.insert(wish.dir, now + REST);
                 self.families.relieved(now, wish.dir);
                 self.in_flight.push((now, wish));

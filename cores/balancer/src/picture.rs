@@ -43,13 +43,13 @@ impl<'a> Picture<'a> {
         fresh: impl Iterator<Item = &'r Report>,
     ) -> Picture<'a> {
         let hosts = fresh.map(|report| (report.shard, report.server)).collect();
-        let (loads, avoided) = (BTreeMap::new(), slow.clone());
+        let (loads, avoided) = (BTreeMap::new(), BTreeSet::new());
         let mut picture = Picture { heat, rules, owners, hosts, loads, slow, avoided };
         picture.weigh();
         picture
     }
 
-    /// They are the last to be given load, however idle they look.
+    /// But for the slow ones, they are the last to be given load, however idle they look.
     pub fn avoid(&mut self, servers: impl Iterator<Item = ShardId>) {
         self.avoided.extend(servers);
     }
@@ -154,7 +154,9 @@ impl<'a> Picture<'a> {
     fn idlest(&self) -> Option<ShardId> {
         let subtrees = |shard| self.owners.values().filter(|&&owner| owner == shard).count();
         self.importers().min_by_key(|&server| {
-            (self.avoided.contains(&server), self.load(server) as u64, subtrees(server))
+            let (is_slow, is_avoided) =
+                (self.slow.contains(&server), self.avoided.contains(&server));
+            (is_slow, is_avoided, self.load(server) as u64, subtrees(server))
         })
     }
 

@@ -312,6 +312,27 @@ fn siblings_in_light_use_stay_even_when_caches_come_to_answer_for_them() {
 }
 
 #[test]
+fn an_idle_server_that_is_slow_keeps_no_other_from_being_relieved() {
+    let mut farm = Farm::of(4, 1);
+    farm.balancer.set_slow([ShardId(1)].into());
+    (0..12).for_each(|number| farm.heat(shot(number), 8000.0));
+    // As after a wave.
+    [0, 2, 3].into_iter().for_each(|it| farm.balancer.hear_of_overload(farm.now, ShardId(it)));
+    let moves = farm.run(20);
+    assert!((0..4).all(|server| (farm.load(server) > 0.0) == (server != 1)), "{moves:?}");
+}
+
+#[test]
+fn a_server_that_turns_slow_gets_no_more_of_a_plan_that_was_made_before() {
+    let mut farm = Farm::of(4, 1);
+    (0..60).for_each(|number| _ = farm.demand.insert(child(Id::ROOT, 10 + number), 1500.0));
+    while farm.run(1).is_empty() {}
+    farm.balancer.set_slow([ShardId(1)].into());
+    let moves = farm.run(20);
+    assert!(!moves.is_empty() && moves.iter().all(|it| it.to != ShardId(1)), "{moves:?}");
+}
+
+#[test]
 fn a_slow_server_gives_up_even_its_only_hot_directory_and_is_given_nothing() {
     let mut farm = Farm::of(4, 1);
     farm.balancer.set_slow([ShardId(1)].into());

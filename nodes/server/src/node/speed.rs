@@ -2,6 +2,9 @@
 //!
 //! Such a server looks idle, since stolen time counts as nobody's work. So each one tells the others what share of
 //! the time that its machine wants it really gets. That only steers work to the others, and decides no answer.
+//!
+//! A machine that wants nothing has nothing stolen, so an idle second is no evidence. If it were, a slow server would
+//! seem to recover as soon as it was relieved, and of servers that are all alike the busy one would seem slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +14,11 @@ use parking_lot::Mutex;
 
 /// What is left of the earlier seconds after each new one. A host stays busy for tens of seconds.
 const MEMORY: f64 = 0.85;
-/// A server's first seconds say too little.
+/// A second counts if the machine has wanted so many ticks in it, which is a quarter of one processor.
+const WANTED_MIN: f64 = 25.0;
+/// After so many seconds on end that do not, its speed is unknown again. A slow server is then tried anew.
+const IDLE_SECONDS_MAX: u32 = 120;
+/// The first seconds that count say too little.
 const UNTOLD_SECONDS: u32 = 5;
 /// A slow server's word gets through seldom.
 const BELIEVED: Duration = Duration::from_secs(20);
@@ -69,16 +76,26 @@ pub struct Gauge {
     /// Each second counts for less as it ages.
     lately: Times,
     seconds: u32,
+    idle_seconds: u32,
 }
 
 impl Gauge {
-    /// Returns the speed in percent, once it is known.
+    /// Returns the speed in percent, if it is known.
     pub fn read(&mut self, total: Times) -> Option<u8> {
         let last = self.last.replace(total)?;
-        let worked = self.lately.worked * MEMORY + (total.worked - last.worked).max(0.0);
-        let stolen = self.lately.stolen * MEMORY + (total.stolen - last.stolen).max(0.0);
-        (self.lately, self.seconds) = (Times { worked, stolen }, self.seconds.saturating_add(1));
-        // On an idle machine, a few ticks either way mean nothing.
+        let worked = (total.worked - last.worked).max(0.0);
+        let stolen = (total.stolen - last.stolen).max(0.0);
+        if worked + stolen >= WANTED_MIN {
+            self.lately.worked = self.lately.worked * MEMORY + worked;
+            self.lately.stolen = self.lately.stolen * MEMORY + stolen;
+            (self.seconds, self.idle_seconds) = (self.seconds.saturating_add(1), 0);
+        } else if self.idle_seconds < IDLE_SECONDS_MAX {
+            self.idle_seconds += 1;
+        } else {
+            *self = Gauge { last: self.last, ..Gauge::default() };
+        }
+        let Times { worked, stolen } = self.lately;
+        // On a quiet machine, a few ticks either way mean nothing.
         let percent = 100.0 * (worked + 50.0) / (worked + 50.0 + stolen);
         (self.seconds > UNTOLD_SECONDS).then_some(percent.round() as u8)
     }
@@ -98,6 +115,45 @@ mod tests {
         }));
         assert_eq!([5, 30, 59].map(|it| readings[it]), [None, Some(26), Some(98)]);
         assert!(Times::parse("cpu 1 2 3").is_none());
+    }
+
+    /// Plays ten minutes. A server works 100 ticks a second while it has load, and otherwise one. Its load goes to the
+    /// next server while it is slow, and comes back if it `returns`. Returns how often any load has moved.
+    fn moves(true_speeds: [f64; 4], loaded: &[usize], returns: bool) -> usize {
+        let (speeds, mut machines) = (Speeds::default(), <[(Gauge, Times); 4]>::default());
+        let (mut places, mut moves) = (loaded.to_vec(), 0);
+        for now in (0..600).map(|second| Tick(0) + Duration::from_secs(second)) {
+            for (server, (gauge, total)) in machines.iter_mut().enumerate() {
+                let work = if places.contains(&server) { 100.0 } else { 1.0 };
+                total.worked += work;
+                total.stolen += work / true_speeds[server] - work;
+                gauge.read(*total).inspect(|it| speeds.hear(now, ShardId(server as u16), *it));
+            }
+            let slow = speeds.slow(now);
+            for (place, home) in places.iter_mut().zip(loaded) {
+                let first = if returns { *home } else { *place };
+                let next = (first..)
+                    .map(|it| it % 4)
+                    .find(|it| !slow.contains(&ShardId(*it as u16)))
+                    .unwrap();
+                moves += usize::from(std::mem::replace(place, next) != next);
+            }
+        }
+        moves
+    }
+
+    #[test]
+    fn a_slow_server_does_not_seem_to_have_recovered_just_because_it_has_been_relieved() {
+        let moves = moves([0.25, 0.7, 0.7, 0.7], &[0, 1, 2, 3], true);
+        assert!(
+            (3..10).contains(&moves),
+            "it is tried now and then, but its load moved {moves} times"
+        );
+    }
+
+    #[test]
+    fn one_busy_directory_is_not_chased_round_servers_that_are_all_alike() {
+        assert_eq!(moves([0.4; 4], &[0], false), 0);
     }
 
     #[test]
