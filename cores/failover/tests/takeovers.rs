@@ -393,6 +393,19 @@ fn a_server_without_the_store_loses_its_shard_until_it_has_the_store_again() {
 }
 
 #[test]
+fn a_server_whose_store_is_back_within_a_read_lease_keeps_its_shard() {
+    let mut farm = Farm::of(3);
+    farm.stall(2, true);
+    farm.run(1.5);
+    farm.stall(2, false);
+    farm.run(30.0);
+    assert_eq!(farm.hosts(), [0, 1, 2]);
+    baton_known_bugs::expect_failure("H1744", "its shard has been away", || {
+        assert!(farm.takeovers == 0, "its shard has been away");
+    });
+}
+
+#[test]
 fn a_store_that_stalls_for_everyone_and_recovers_unevenly_starts_no_duel() {
     let mut farm = Farm::of(3);
     (0..3).for_each(|id| farm.stall(id, true));
