@@ -13,10 +13,8 @@ pub struct Cluster {
     pub id: u64,
     pub identity: Identity,
     pub leases: Leases,
-    /// Whether servers of release 0.2.0 may answer ahead of the store. A process that has heard so
-    /// never forgets it.
+    /// These two are unused, and keep their places on the wire.
     pub has_witnesses: bool,
-    /// For how long such a server promises that none will. Later releases promise nothing here.
     pub no_witnesses_for: Duration,
     /// The store that holds file blocks.
     pub data_url: String,
@@ -90,7 +88,6 @@ impl Cluster {
             (self.revision, self.servers) = (other.revision, other.servers);
             (self.gateways, self.vacant) = (other.gateways, other.vacant);
         }
-        self.has_witnesses |= other.has_witnesses;
         // These have no order, and a wrong one only costs time until the next news.
         self.claimants = other.claimants;
         for (shard, host) in other.hosts {

@@ -46,7 +46,7 @@ pub struct About {
     pub release: String,
     /// The serial of the credential that its own has renewed, and under which it has its holds.
     pub first_credential: Option<u64>,
-    /// Its syncs take every answer for stored, so no shard that may answer early must talk to it.
+    /// Unused. It keeps its place on the wire.
     pub expects_no_witnesses: bool,
 }
 
@@ -63,8 +63,6 @@ pub struct Peer {
     pub release: String,
     /// The serial of the credential that a caller has shown, or zero.
     pub credential: u64,
-    /// As in [`About`].
-    pub expects_no_witnesses: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +79,7 @@ pub enum Purpose {
     /// One server's heartbeats to another, which may have left the address to a third. After the
     /// welcome it sends a number that tells its process from any other.
     Heartbeats { to: ShardId },
-    /// One shard's messages to the server's witness, and the answers.
+    /// Always refused. It keeps its place on the wire.
     Witness { to: ShardId },
     /// One [`crate::admin::Request`] and its reply.
     Admin,

@@ -17,7 +17,7 @@ use super::register::Register;
 use super::role::Holder;
 use super::{Authority, Credential, Role, local};
 use crate::connection::GREETING_MAX;
-use crate::greeting::{About, Arrival, Hello, Peer, Preamble, Purpose, Relay, Welcome};
+use crate::greeting::{Arrival, Hello, Peer, Preamble, Purpose, Relay, Welcome};
 use crate::transport::{Socket, Transport};
 use crate::{Connection, Error, clock, wire};
 
@@ -171,9 +171,7 @@ impl Admission {
         let mut connection = connection.limit(GREETING_MAX);
         let release = hello.about.release.chars().filter(char::is_ascii_graphic).take(RELEASE_MAX);
         let shown = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
-        let About { expects_no_witnesses, .. } = hello.about;
-        connection.peer =
-            Peer { wire, release: release.collect(), credential: shown, expects_no_witnesses };
+        connection.peer = Peer { wire, release: release.collect(), credential: shown };
         let rights = holder.and_then(|holder| match holder {
             Some(holder) if self.own.role() == Role::Keeper && holder.serial != UNLISTED => {
                 Err(Error::Refused(ISSUED.into()))

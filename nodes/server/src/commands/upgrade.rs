@@ -8,16 +8,16 @@
 //!
 //! An upgrade that is interrupted may leave older releases locked out. The next one ends its trial.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use baton_net::Dialer;
 use baton_net::admin::{Reply, Request};
 use baton_net::keepers::Keeper;
 use baton_protocol::Level;
-use baton_store::{Condition, Store};
+use baton_store::Store;
 use futures::future::join_all;
 
 use crate::stored::roster::Trial;
-use crate::stored::{self, Roster, Superblock};
+use crate::stored::{Roster, Superblock};
 
 pub async fn run(store: &dyn Store, dialer: &Dialer, level: Level) -> anyhow::Result<()> {
     run_with_keepers(store, dialer, level, &[]).await
@@ -33,16 +33,6 @@ pub async fn run_with_keepers(
     let newest = Level::ceiling();
     ensure!(level <= newest, "a server reads levels only up to {newest}; give it this release");
     raise(store, level, keepers, |roster| all_can_read(dialer, roster, level)).await
-}
-
-/// Has the servers of release 0.2.0, now or after a rollback, stop answering ahead of the store.
-pub async fn retire_witnesses(store: &dyn Store) -> anyhow::Result<()> {
-    if !Superblock::find(store).await?.context("the superblock is missing")?.has_witnesses {
-        return Ok(());
-    }
-    // Without this object, one of them would tell clients that no other has ever answered early.
-    stored::put(store, "switched", &(), Condition::Always).await?;
-    Superblock::update(store, |superblock| superblock.has_witnesses = false).await
 }
 
 async fn raise<F: Future<Output = anyhow::Result<()>>>(
@@ -117,9 +107,10 @@ mod tests {
     use std::sync::atomic::Ordering::Relaxed;
 
     use baton_protocol::Leases;
+    use baton_store::Condition;
 
     use super::*;
-    use crate::stored::superblock;
+    use crate::stored::{self, superblock};
 
     async fn store_of_level_12(dir: &tempfile::TempDir) -> Arc<dyn Store> {
         let url = dir.path().to_str().unwrap();

@@ -150,11 +150,8 @@ async fn await_greetings_end() {
 }
 
 pub async fn tell_of(dialer: &Dialer, mut connection: Connection) -> Result<(), Error> {
-    timeout(GREETING, connection.send(&Welcome::Cluster(view(dialer)))).await?
-}
-
-pub fn view(dialer: &Dialer) -> Cluster {
-    Cluster { no_witnesses_for: Duration::ZERO, ..Cluster::clone(&dialer.cluster()) }
+    let cluster = Cluster::clone(&dialer.cluster());
+    timeout(GREETING, connection.send(&Welcome::Cluster(cluster))).await?
 }
 
 pub async fn refuse(mut connection: Connection, why: &str) -> Result<(), Error> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_gateway::Caller;
 use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
-use baton_net::{AdminClient, Connection, Dialer, Error, clock};
+use baton_net::{AdminClient, Cluster, Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
 use baton_store::{metadata_probe_key, probe_key};
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Server;
 use crate::commands::upgrade;
-use crate::connections::greeter::{GREETING, Place, greet_callers, refuse, tell_of, view};
+use crate::connections::greeter::{GREETING, Place, greet_callers, refuse, tell_of};
 use crate::connections::overload::{CROWD, LONG_WAIT};
 use crate::health::keeper_watch;
 use crate::host::{Command, Hosted, Hosting};
@@ -197,7 +197,7 @@ async fn direct(node: &Node, connection: Connection) -> Result<(), Error> {
 }
 
 async fn answer_survey(dialer: &Dialer, connection: &mut Connection) -> Result<(), Error> {
-    let (cluster, servers) = (view(dialer), dialer.overloaded_servers());
+    let (cluster, servers) = (Cluster::clone(&dialer.cluster()), dialer.overloaded_servers());
     let welcome = match servers.is_empty() || connection.peer.wire < 19 {
         true => Welcome::Cluster(cluster),
         false => Welcome::Overloaded { cluster, servers },
@@ -261,8 +261,7 @@ async fn answer(server: &Server, request: Request) -> Reply {
         Request::Revocations => Reply::Revocations(node.admission.revocations()),
         Request::Delayed => Reply::Delayed(server.gateway.delayed()),
         Request::Upgrade(level) => done(upgrade::run(&*node.store, &node.dialer, level).await),
-        Request::Witnesses(false) => done(upgrade::retire_witnesses(&*node.store).await),
-        Request::Witnesses(true) => done(Err(anyhow::anyhow!("this release has no witnesses"))),
+        Request::Witnesses(_) => Reply::Failed("this release has no witnesses".into()),
         Request::Keepers => Reply::Keepers(keeper_watch::survey(node).await),
         Request::Logs => Reply::Logs(keeper_watch::logs(&server.hosting)),
         Request::Order(order) => {

@@ -25,7 +25,7 @@ pub struct Superblock {
     /// It came there as a copy, which has been served and not adopted.
     pub is_unadopted: bool,
     pub leases: Leases,
-    /// Whether servers of release 0.2.0 answer ahead of the store. Later ones never do.
+    /// Only release 0.2.0 reads it.
     pub has_witnesses: bool,
     /// The cluster's. It is that of the seal, so a release that lacks it can read no further.
     #[serde(skip)]
