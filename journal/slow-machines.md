@@ -77,3 +77,22 @@ With leases that lapse between bursts, `night --only assets` with 4,300 clients 
 
 A writer among 10,000 readers waited 6.5 s (p50) on four servers before those leases and these rules, and one lost its shard. With both it waited 4.3 s on six, and none did. **The tunnel is the limit.** It is one thread, and was full at 300,000 to 400,000 segments a second, its own included.
 It then dropped 10,000 a second, and clients that heard nothing made 3,000 new connections a second.
+
+## An independent test of the steering
+Somebody who had not written these rules tried to make them move things wrongly. The tests are models in which the load follows the verdict, and the measure follows the load. None ran on machines whose hosts steal.
+
+| What it showed | The rule now |
+|---|---|
+| An idle machine has nothing stolen, and the gauge drew it towards 100%. So a slow server recovered as soon as it was relieved, got its load back, and turned slow again. In ten minutes that load moved MOVES1 times | A second counts only if the machine wanted a quarter of a processor. The last speed stands for two idle minutes, and is then unknown. The load moves MOVES2 times |
+| For the same reason, of four servers that all get 40%, the busy one seemed slow beside the idle ones. Its directory went round them, MOVES3 times | The same rule. An idle server says nothing, so it does not raise the median, and the directory stays |
+| A slow server and one that had lately been overloaded both came last for a move, and of those the idlest was chosen and then refused. So after a wave, one idle slow server stopped all relief for up to half a minute | A slow server comes after those too |
+| A server that turned slow still got the rest of a plan that had been made before | Those moves are dropped |
+
+The first rule has two costs. A server that has recovered while it was idle waits over two minutes for work. And if one server alone is busy and truly slow, there is nobody to compare it with, so it keeps its load.
+
+| Other ways to stop the first | |
+|---|---|
+| Go by the share that is stolen, however little is wanted | A host that is slow to wake an idle processor may count that as stolen. A healthy idle server could then look slow, and never get work again. Not built |
+| Hold a server that relapses for twice as long each time | It does not stop the second. Not built |
+
+We found nothing wrong with the order of successors. Servers that disagree about who is slow can both try for one shard, which the claim settles.

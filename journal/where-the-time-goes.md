@@ -245,7 +245,7 @@ The server of a wave's shot lost power at 50 s, and the others within 3 s. They 
 We take it that a run of its log had fallen into such a group. A run is written again under the same name, where a record of the older log has six places. We did not see which object it was, and both began in the second of the first cut, which chance explains badly. With one daemon down, no shard was seen to stall.
 
 **With one daemon down, tasks of four shots still waited 10 to 14 s (H1861).** One of those shots was on the dead server, and by their numbers a second. Another's tasks waited in lookups of the scene step, while an idle shard had 1,720 requests waiting.
-The successor was 70% busy at 56 s, and the balancer moved three directories from it with pauses of a second. From 59 s no shard had a queue, yet the median task of three of those shots ended at 64 or 65. So the last seconds may be the clients' own patience. We did not trace it.
+The successor was 70% busy at 56 s, and the balancer moved three directories from it with pauses of a second. From 59 s no shard had a queue, yet the median task of three of those shots ended at 64 or 65. We suspected the clients' own patience, and [a later search](bugs/H1861-takeover-in-a-wave.md) found no sign of that.
 
 **Twice a living server lost its shard** (H1744), for "cannot reach the store". In the night with stripes, others could read its index for a second while it could not, and it had the shard back after 4.6 s. The other was slow, and left its shard with the successor for 90 s. No shard changed hands back and forth.
 
