@@ -138,7 +138,7 @@ impl Balancer {
         }
         owners.extend(self.in_flight.iter().map(|(_, wish)| (wish.dir, wish.to)));
 
-        let idle_stripes = self.returns.due(now, (&owners, &self.heat), rules);
+        let idle_stripes = self.returns.due(now, &owners, &self.heat, rules);
         let heat = std::mem::take(&mut self.heat);
         let mut picture =
             Picture::new(&heat, rules, owners, self.slow.clone(), fresh(&self.reports, now));

@@ -66,7 +66,8 @@ impl Returns {
     pub fn due(
         &mut self,
         now: Tick,
-        (owners, heat): (&BTreeMap<Id, ShardId>, &Heat),
+        owners: &BTreeMap<Id, ShardId>,
+        heat: &Heat,
         rules: &Rules,
     ) -> Vec<Move> {
         let last_used = |&stripe: &Id| {

@@ -67,7 +67,7 @@ impl GatewayProcess {
         let me = baton_net::Gateway { name: name.unwrap_or(address.clone()), address };
         Roster::default().enrol_gateway(&me)?;
 
-        let establish = || security.clone().establish((&store, &problems), &me.name, bound);
+        let establish = || security.clone().establish(&store, &problems, &me.name, bound);
         let (admission, credential) = wait_for_store(establish, say).await?;
         let has_keepers = superblock.level.has_keepers();
         crate::identity::revocations::watch(

@@ -229,7 +229,12 @@ impl Replicated {
         if let Some((position, is_reported)) = &mut self.fence
             && progress.drained > *position
         {
-            self.progress = progress;
+            let Progress { committed, drained } = std::mem::replace(&mut self.progress, progress);
+            assert!(committed <= progress.committed, "a commit has been taken back");
+            assert!(
+                drained.max(progress.drained) <= progress.committed,
+                "a drain has overtaken the commits"
+            );
             if !std::mem::replace(is_reported, true) {
                 out.push(Output::Event(Event::Fenced { next: *position + 1 }));
             }

@@ -36,7 +36,7 @@ impl Outbox {
     pub fn new(node: &Arc<Node>, from: ShardId, to: ShardId) -> Outbox {
         let [small, bulk] = [QUEUED_BYTES_MAX, QUEUED_BULK_BYTES_MAX].map(|bytes_max| {
             let (queue, queued) = Queue::new(bytes_max);
-            tokio::spawn(speak(node.clone(), (from, to), queued));
+            tokio::spawn(speak(node.clone(), Route { from, to }, queued));
             queue
         });
         Outbox { small, bulk }
@@ -84,13 +84,19 @@ impl<T> Queue<T> {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Route {
+    from: ShardId,
+    to: ShardId,
+}
+
 async fn speak(
     node: Arc<Node>,
-    shards: (ShardId, ShardId),
+    route: Route,
     mut queue: mpsc::UnboundedReceiver<Queued<PeerMessage>>,
 ) {
     while let Some(first) = queue.recv().await {
-        if let Err(Error::Silent) = converse(&node, shards, first, &mut queue).await {
+        if let Err(Error::Silent) = converse(&node, route, first, &mut queue).await {
             while queue.try_recv().is_ok() {}
         }
         tokio::time::sleep(REDIAL).await;
@@ -99,7 +105,7 @@ async fn speak(
 
 async fn converse(
     node: &Node,
-    (from, to): (ShardId, ShardId),
+    Route { from, to }: Route,
     mut next: Queued<PeerMessage>,
     queue: &mut mpsc::UnboundedReceiver<Queued<PeerMessage>>,
 ) -> Result<(), Error> {

@@ -106,7 +106,7 @@ pub async fn establish(candidate: Candidate<'_>) -> anyhow::Result<Established> 
     let address = candidate.advertise.clone().unwrap_or(reachable(bound));
 
     let data_url = baton_store::data_url(url)?;
-    let establish = || candidate.security.clone().establish((&store, &problems), name, bound);
+    let establish = || candidate.security.clone().establish(&store, &problems, name, bound);
     let (admission, credential) = wait_for_store(establish, say).await?;
     let has_keepers = superblock.level.has_keepers();
     let lacks_keepers = revocations::watch(

@@ -255,8 +255,8 @@ async fn answer(server: &Server, request: Request) -> Reply {
             Reply::Evicted(answers.into_iter().flatten().collect())
         }
         Request::Settle(uploads) => {
-            let clients = (&node.dialer, &server.settlers);
-            Reply::Settled(settlement::settle(clients, &*node.store, uploads).await)
+            let idle = &server.settlers;
+            Reply::Settled(settlement::settle(&node.dialer, idle, &*node.store, uploads).await)
         }
         Request::Revocations => Reply::Revocations(node.admission.revocations()),
         Request::Delayed => Reply::Delayed(server.gateway.delayed()),

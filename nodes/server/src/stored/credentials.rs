@@ -66,7 +66,8 @@ impl Security {
     /// Returns the admission check, and the credential to show other servers if they will want one.
     pub(crate) async fn establish(
         self,
-        (store, problems): (&Arc<dyn Store>, &Arc<Problems>),
+        store: &Arc<dyn Store>,
+        problems: &Arc<Problems>,
         name: &str,
         listening: SocketAddr,
     ) -> anyhow::Result<(Arc<Admission>, Option<Credential>)> {

@@ -47,7 +47,8 @@ impl IdleClients {
 }
 
 pub async fn settle(
-    (dialer, idle): (&Dialer, &IdleClients),
+    dialer: &Dialer,
+    idle: &IdleClients,
     store: &dyn Store,
     uploads: Vec<Unsettled>,
 ) -> Vec<(Id, BlockId)> {
@@ -62,7 +63,7 @@ pub async fn settle(
     // Otherwise the same slow files would always come first.
     fastrand::shuffle(&mut files);
     let shares = files.chunks(FILES_PER_CLIENT_MIN.max(files.len().div_ceil(ADMIN_CLIENTS_MAX)));
-    let settle_share = |share| settle_files((dialer, idle), store, share, deadline);
+    let settle_share = |share| settle_files(dialer, idle, store, share, deadline);
     [committed, join_all(shares.map(settle_share).collect::<Vec<_>>()).await.concat()].concat()
 }
 
@@ -88,7 +89,8 @@ async fn take_committed(
 }
 
 async fn settle_files(
-    (dialer, idle): (&Dialer, &IdleClients),
+    dialer: &Dialer,
+    idle: &IdleClients,
     store: &dyn Store,
     files: &[(Id, Vec<Unsettled>)],
     deadline: Instant,
