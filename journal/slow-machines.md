@@ -83,8 +83,8 @@ Somebody who had not written these rules tried to make them move things wrongly.
 
 | What it showed | The rule now |
 |---|---|
-| An idle machine has nothing stolen, and the gauge drew it towards 100%. So a slow server recovered as soon as it was relieved, got its load back, and turned slow again. In ten minutes that load moved MOVES1 times | A second counts only if the machine wanted a quarter of a processor. The last speed stands for two idle minutes, and is then unknown. The load moves MOVES2 times |
-| For the same reason, of four servers that all get 40%, the busy one seemed slow beside the idle ones. Its directory went round them, MOVES3 times | The same rule. An idle server says nothing, so it does not raise the median, and the directory stays |
+| An idle machine has nothing stolen, and the gauge drew it towards 100%. So a slow server recovered as soon as it was relieved, got its load back, and turned slow again. In ten minutes that load moved 83 times | A second counts only if the machine wanted a quarter of a processor. The last speed stands for two idle minutes, and is then unknown. The load moves 9 times |
+| For the same reason, of four servers that all get 40%, the busy one seemed slow beside the idle ones. Its directory went round them, 52 times | The same rule. An idle server says nothing, so it does not raise the median, and the directory stays |
 | A slow server and one that had lately been overloaded both came last for a move, and of those the idlest was chosen and then refused. So after a wave, one idle slow server stopped all relief for up to half a minute | A slow server comes after those too |
 | A server that turned slow still got the rest of a plan that had been made before | Those moves are dropped |
 
