@@ -70,10 +70,6 @@ pub struct Pages {
     /// When another mount last said that it has writes in its buffer. Only a reader makes up for that.
     #[serde(skip)]
     warned_at: Tick,
-    #[serde(skip)]
-    exposed_at: Tick,
-    #[serde(skip)]
-    pub running_writes: u32,
     /// A copy from the open file has had to begin again.
     is_copied: bool,
     /// For each catch-up in hand, until when other mounts are sure to wait for it.
@@ -306,11 +302,6 @@ impl Pages {
         self.warned_at = Tick(now.0 + 1);
     }
 
-    /// A write may show elsewhere before this kernel hears of it. That concerns only the gate.
-    pub fn exposed(&mut self, now: Tick) {
-        self.exposed_at = Tick(now.0 + 1);
-    }
-
     pub fn copy_began_again(&mut self) {
         self.is_copied = true;
     }
@@ -352,9 +343,7 @@ impl Pages {
 
     pub fn standing(&self, cover: &Range<Tick>, now: Tick) -> Standing {
         let sizes = self.size.least()..=self.size.at_most();
-        let is_exposed = self.running_writes > 0 || self.caught_up_at < self.exposed_at;
-        let until = if is_exposed { Tick(0) } else { self.right_until(cover, now) };
-        Standing { until, sizes, is_nameless: self.is_nameless }
+        Standing { until: self.right_until(cover, now), sizes, is_nameless: self.is_nameless }
     }
 
     /// The kernel is about to count a link less, which may be its last.

@@ -129,11 +129,7 @@ impl Files {
             true => self.client.getattr_for_reading(id).await,
             false => self.client.getattr(id).await,
         };
-        let attr = attr.inspect_err(|_| self.fall_behind(node))?;
-        let (is_leased, inode) = (!attr.valid_for.is_zero(), attr.value);
-        if !is_leased {
-            self.expose(node);
-        }
+        let inode = attr.inspect_err(|_| self.fall_behind(node))?.value;
         if is_for_a_reader && id.is_directory() {
             return if inode.nlink == 0 { Ok(()) } else { Err(Errno::STALE.into()) };
         }
@@ -168,13 +164,6 @@ impl Files {
         self.caches.drop_around_fetches(node, ALL_PAGES).await;
         if !self.caches.lengthen_past_fetches(node, inode).await {
             std::future::pending().await
-        }
-    }
-
-    /// A write may show elsewhere before this kernel hears of it, so reads must come to the gate.
-    pub fn expose(&self, node: NodeId) {
-        if self.caches.pages(node, |it| it.is_open().then(|| it.exposed(now())).is_some()) {
-            self.plan(node, None);
         }
     }
 

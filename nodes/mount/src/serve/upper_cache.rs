@@ -58,7 +58,6 @@ impl UpperCache for KernelCache {
             let mut recall = it.caches.ledger().revoke(stale, now());
             let mappings = it.files.revoke_mappings(&mut recall);
             async move {
-                recall.attrs.iter().for_each(|node| it.files.expose(*node));
                 futures::join!(it.caches.recall(recall), mappings);
                 it.outwait_an_abort().await
             }
