@@ -144,6 +144,8 @@ That cure need not cost a block, and it is no cure. The commit "Try committing t
 It mends `tar` on one machine, and spoils such retries on all. They are unsafe today too, but only once a part of the frame has been flushed. By the code, a log would also wait for one more commit, and a write that fails could leave a byte. We did not time it, and took it back.
 This completes the proof for an answer that does not deny the file or change its mode, as [a review](review-of-tests-at-level-18.md#l1304s-proof) has pointed out. `tar` is then safe only if `stat` fails or says more than 0, `test -s` only if it fails or says 0, and `cp` and `mv` work only if it does not fail. The three send the same request. So whatever we commit, one of them goes wrong for any file that has lost a write, unless no write is ever buffered.
 
+The two other answers are wrong by themselves. If the file is denied and not listed, `tar` leaves the frame out without a word, and a create that had returned is taken back. If it is denied and listed, `rm -r` fails and `O_EXCL` has a second winner. A false mode is copied, and stops only GNU tar.
+
 **W1302.** This proof was wrong, since [the watchdog outlives the mount](last-stores.md). `mmap`, `mprotect` and a store into a present page send us no request. So these two runs give the mount the same requests: a program reads a page through a read-only mapping, or it reads the page and then stores into it through a writable one. After `SIGKILL` the shard has only what the mount had sent, so it must answer both alike, and the second has lost a store. `/proc/PID/maps` is out of date as soon as it is read.
 We tried taking pages back after two idle read leases. A file was then whole after a crash 6 s later, and still refused after one at once. It would drop the pages of every quiet mapping by a timer, and each drop can lose a direct read (L14). That trades an error for a loss, so it is not in.
 

@@ -78,6 +78,29 @@ The gate must therefore be shut for a file from each revocation or own write unt
 | Requests of a mount that follows 200 synced lines | 1,205 | 1,205 |
 | The two cases, beside an appender that never pauses | End in 10 s | Had not ended after 160 s |
 
-In the last row a reader waited for the mount or for a page. We did not trace that, and took the change back. So this is no proof that U7 cannot be mended. It shows that any fix sends each read beside a busy writer through the gate, and that this one does not stand that.
+We took that change back, with its hang untraced. It was a plain deadlock: the client is locked while it tells of a revocation, and the trial asked it for the file's cover just then.
 
-The case `sendfile_misses_bytes_that_another_mount_has_read` now shows U7: a frozen third mount holds the write up after its commit. It also bounds what a fix can be. Two kernels cannot raise their sizes at one moment, and the first that does shows the bytes to its `sendfile`. So every other kernel's gate must be shut before that, in a round of its own ahead of each commit, and stay shut until that kernel has caught up. To make only `read` wait for the catch-up would leave one `sendfile` ahead of another. We did not try again.
+The case `sendfile_misses_bytes_that_another_mount_has_read` now shows U7: a frozen third mount holds the write up after its commit. It also bounds what a fix can be. Two kernels cannot raise their sizes at one moment, and the first that does shows the bytes to its `sendfile`. So every other kernel's gate must be shut before that, in a round of its own ahead of each commit, and stay shut until that kernel has caught up. To make only `read` wait for the catch-up would leave one `sendfile` ahead of another.
+
+## A fix that works, and its price (U7)
+The commit "Try the gate for running writes again, without its deadlock" shuts the gate after the client's lock has gone. It passes that case. In four races of six seconds beside an appender that never pauses, `sendfile` and `copy_file_range` on the writer's mount and on a third missed bytes in 0 of 561 calls, against 36 of 592 before. We ran no other case with it.
+
+So U7 can be mended. This is what it costs, on one mount with no other in sight. Each figure is from three runs in turn, with debug builds on an overloaded machine.
+
+| | Today | With it |
+|---|--:|--:|
+| Turns of `pwrite` and `pread` in one file, each second | 15,000 to 18,200 | 4,100 to 5,500 |
+| Cached reads of another file, beside an open `tmpfile` that was written once | 42,000 to 58,000 | 8,700 to 11,100 |
+| The same by `sendfile` | 590,000 to 1,080,000 | 12,000 to 20,000 |
+| The holder of a write lease of `F_SETLEASE` reads what it has written | Works | **`EPERM`** (W212) |
+| A traced program copies what it has written, by `copy_file_range` | Works | **Fails** |
+
+These are the known costs of [a shut gate](../read-gate.md), which today are paid only in a fault or by a follower of a log. Why any fix has them:
+
+1. `sendfile` asks nothing, so only the gate can stop it.
+2. When a write's bytes can first be read elsewhere, each kernel that has the file open must have them or be gated. The first that gets them shows them, so all others must be gated. To let the writer's own be that first is the earlier trial, which stood still beside a punch.
+3. A writer does not learn in time that the file has been opened elsewhere. `Watched` holds no flush up, and goes only to a writer that buffers. So every write to a file that its own mount has open for reading must shut that file's gate.
+
+A new round on the wire could mend point 3. The two errors and the slower turns would then be left for files that are open on two mounts. A catch-up in the background could end the cost beside a `tmpfile` that is no longer written. We built neither.
+
+We took the fix back. It gives errors to programs that work today, to order two reads against a write that has not returned, which no promise does.

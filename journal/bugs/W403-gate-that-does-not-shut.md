@@ -38,6 +38,12 @@ This goes by `fs/notify/mark.c`.
 
 A frozen mount's deputy is left with one source of a path: another process's descriptor, found in `/proc`. That search would have to end within an eighth of a read lease, and misses descriptors, so it is a guess.
 
+## One more look
+The mount point can probably be had with no request, against the table above. `setns` sets a working directory without checking it, so a task could clone the mount onto the root of a new namespace, enter that, and open the hidden root by its handle. We have not tried it, since it closes nothing.
+A detached or covered mount has no mount point, which leaves the side door, and that waits for any `syncfs`. So both together would add a third condition to this bug, at the price of a namespace each time that the gate shuts.
+
+A write clears an ignore mask that lacks `FAN_MARK_IGNORED_SURV_MODIFY`, pinned or not. But the deputy would need a descriptor to write through, and every write of a program would shut the gate.
+
 ## Tests
 The cases `gate_of_a_frozen_mount_stays_open_beside_a_waiting_read` and `gate_of_a_cut_off_mount_stays_open_beside_a_waiting_read`, and `gate_stays_open_beside_a_read_that_waits_for_another_program`.
 The second at first let nobody dial a server during the cut. On an overloaded machine a shard was taken over meanwhile, the healthy writer could not reach its successor, and the case never ended. Now only the mount that is cut off cannot dial.

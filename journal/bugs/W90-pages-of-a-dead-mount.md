@@ -95,3 +95,10 @@ That leaves a kill that is aimed at the watchdog too, and a descriptor that has 
 ## Mappers behind an overlay (W1503)
 `/proc` shows an overlay's own device, so the watchdog missed them. An overlay's file handle ends with that of the file beneath, which has our file system's generation, and takes no request. A forced `stat` of such a file then gives `ENOTCONN` if its mount is a dead one.
 That `stat` can wait for another mount of the same file system, so direct mappers are killed first. An overlay that has a layer without file handles encodes none of ours, and is still missed.
+
+## One more look
+**Those overlays.** Without a handle, only the forced `stat` is left. Its `ENOTCONN` does not say whose connection has ended, so we would kill the mappers of any other dead FUSE mount, and it would wait for any file system that hangs. `mountinfo` gives an overlay's layers only by the paths that they once had.
+Linux's own documentation leaves an overlay undefined whose layers change beneath it, and an old mapping needs such a change.
+
+**A late watchdog.** At a load of 220, with a fifth of three cores, `mappings_outlive_a_forced_unmount` once found all six mappers alive after the writer had waited out the lease. We infer that the sweep of `/proc` had not yet reached them, and did not trace it.
+The writer cannot wait for the sweep, since it cannot tell a slow watchdog from a dead machine. That is the argument of [W22](W22-frozen-mount.md).

@@ -36,7 +36,7 @@ def sendfile_misses_an_append_with_no_fault(c):
         return f"sendfile or io_uring met a false end of file after {missed} of 20 appends that had returned"
 
 
-@case(bug="W4", fails="sometimes")
+@case(bug="U7", fails="sometimes")
 def sendfile_misses_a_running_append_that_a_read_has_shown(c, sender=0):
     """Linux raises the size on the writer's own mount only when the append returns."""
     def keep_appending():
@@ -56,7 +56,7 @@ def sendfile_misses_a_running_append_that_a_read_has_shown(c, sender=0):
         os.lseek(copy, 0, os.SEEK_SET)
 
 
-@case("--mounts", "3", bug="W4", fails="sometimes")
+@case("--mounts", "3", bug="U7", fails="sometimes")
 def sendfile_on_a_third_mount_misses_a_running_append_that_a_read_has_shown(c):
     """Other mounts hear of the new size only after the commit."""
     return sendfile_misses_a_running_append_that_a_read_has_shown(c, 2)
