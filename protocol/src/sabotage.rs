@@ -95,6 +95,7 @@ defences! {
     HoldersComeToRest,
     HeirsKeepTheLocks,
     CatchUpsTakeTurns,
+    WatchersAreWaitedOutOnce,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

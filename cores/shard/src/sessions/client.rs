@@ -188,6 +188,11 @@ impl ClientSession {
         cx.now() < self.lease_until || id.is_directory() && is_between_bursts
     }
 
+    /// Whether a revocation has had to wait for the end of its last lease.
+    pub fn was_waited_out(&self) -> bool {
+        self.slow_revocations > 0 && self.waited_out == self.lease_until
+    }
+
     pub fn is_linked(&self) -> bool {
         matches!(self.link, Link::Up(_))
     }

@@ -343,3 +343,20 @@ fn what_has_been_sent_ahead_is_not_written_back() {
         });
     });
 }
+
+/// H2101. A mount ends each `chown` by having the others catch up.
+#[test]
+fn a_change_of_owner_waits_only_one_lease_for_a_frozen_mount_that_had_looked_at_the_file() {
+    needs(Defence::WatchersAreWaitedOutOnce, "it has waited twice", async |stage| {
+        let reader = stage.cluster.client();
+        reader.stat(stage.file).await.unwrap();
+        let frozen = stage.cluster.pause_client(&reader);
+        let took = timed(async {
+            stage.operator.chgrp(stage.file).await.unwrap();
+            stage.operator.client.show_new_owner(stage.file, None).await;
+        });
+        let took = took.await;
+        assert!(took < READ_LEASE * 5 / 4, "it has waited twice: {took:?}");
+        frozen.heal();
+    });
+}
