@@ -29,6 +29,8 @@ A takeover must also read the runs that are there, and a directory whose head is
 In `cores/keeper`, `a_log_goes_on_while_the_store_keeps_some_of_its_runs_waiting` has an eighth of the runs' keys wait. Without spare names the log refused 236 of 400 records, and with them none.
 `a_log_goes_on_while_the_store_keeps_its_index_waiting` is expected to fail.
 
+The keepers' campaign passed 20,000 seeds in a trial in which, under chaos, a third of all runs were late.
+
 We also tried RADOS itself, with one server, a mount, and a pool of one replica on six daemons. A daemon that had neither the index, the claim nor the superblock was frozen for 25 s, and never marked down. The mount set an attribute of 2 kB every 20 ms meanwhile.
 
 | | The longest change, s | Changes in 24 s |
