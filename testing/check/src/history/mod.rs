@@ -296,10 +296,14 @@ impl History {
         self.faults.iter().filter(|fault| !fault.label.starts_with(WITH_THE_REST))
     }
 
-    /// Whether a full store may fail the call. A read by `copy_file_range` writes a copy.
+    /// A read by `copy_file_range` does, since it truncates a file and writes a copy there.
+    pub fn changes_something(&self, op: &Op) -> bool {
+        !op.call.only_reads() || self.means.get(&op.stamp) == Some(&Means::CopyFileRange)
+    }
+
+    /// Whether a full store may fail the call.
     pub fn needs_room(&self, op: &Op) -> bool {
-        !op.call.only_reads() && !op.call.only_removes()
-            || self.means.get(&op.stamp) == Some(&Means::CopyFileRange)
+        self.changes_something(op) && !op.call.only_removes()
     }
 
     /// Whether Linux may answer this read from its own size and pages, without asking the mount.

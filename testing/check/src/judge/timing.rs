@@ -137,7 +137,7 @@ impl fmt::Display for Wait {
 fn may_be_undecided(case: &Case, op: &Op, refusal: &Fault) -> bool {
     let mut faults = case.trouble.during(op.begin, op.begin);
     matches!(refusal.effect, Effect::StoreFull | Effect::StoreRefuses)
-        && !op.call.only_reads()
+        && case.history.changes_something(op)
         && !matches!(op.call, Call::Sync(_) | Call::SyncAll)
         && (op.begin <= refusal.begin + case.trouble.allowance
             || faults.any(|it| may_send_elsewhere(case, op.client(), it)))

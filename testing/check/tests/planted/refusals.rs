@@ -109,6 +109,20 @@ fn a_store_that_says_no_holds_up_no_call_even_if_a_server_is_lost_meanwhile() {
 }
 
 #[test]
+fn a_read_waits_for_the_store_only_if_it_writes_a_copy_that_a_server_may_have_accepted() {
+    let reads = |means, begin, end| {
+        let mut story = Story::new().under(Effect::StoreRefuses, 0, 20_000);
+        let read = story.long(ANN, begin, end, Tail(LOG, 0), Records(vec![]));
+        story.lines.push(Line::By(read, means));
+        story
+    };
+    reads(Means::CopyFileRange, 100, 20_000).is_lawful();
+    reads(Means::CopyFileRange, 100, 25_000).breaks(Promise::NoHang);
+    reads(Means::CopyFileRange, 4200, 20_000).breaks(Promise::NoHang);
+    reads(Means::Sendfile, 100, 20_000).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_later_change_waits_for_the_store_only_if_it_may_have_gone_to_a_second_server() {
     use Effect::*;
     let waits = |refusal| {
