@@ -169,6 +169,7 @@ pub const FAULTS: &[Fault] = {
         },
         on_directory(fault("refusing-store", Store, |s| s.refuse_writes())),
         Fault { target: Programs, ..on_mount("starve-programs", |s| s.starve_programs()) },
+        on_mount("replace-mount", |s| s.replace_mounts()),
     ]
 };
 

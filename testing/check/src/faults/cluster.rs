@@ -143,8 +143,9 @@ impl<'a> Cluster<'a> {
     /// The path of a shot is taken to be in the volume, if there is one.
     pub fn command(&self, patience: Duration, words: &[&str]) -> Command {
         let mut words = Vec::from_iter(words.iter().map(|word| word.to_string()));
-        if self.options.snapshots && ["move", "pin", "unpin", "warm", "where"].contains(&&*words[0])
-        {
+        let takes_a_path =
+            ["move", "pin", "unpin", "warm", "where", "stripe"].contains(&&*words[0]);
+        if self.options.snapshots && takes_a_path {
             words[1] = format!("/{VOLUME}{}", words[1]);
         }
         let mut command = self.operator.command();
@@ -241,6 +242,13 @@ impl<'a> Cluster<'a> {
         let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
         self.running.lock().expect("no panics").insert(name.into(), child);
         Ok(())
+    }
+
+    /// From now on the process is known by the new name, which must be free.
+    pub fn rename(&self, name: &str, new_name: &str) {
+        let mut running = self.running.lock().expect("no panics");
+        let child = running.remove(name).expect("it was started");
+        assert!(running.insert(new_name.into(), child).is_none(), "{new_name} is running");
     }
 
     /// That of the wrapper which sets its clocks.
@@ -355,6 +363,10 @@ impl<'a> Cluster<'a> {
             self.notes.write(&Line::Fault { label, kind, effect, at: now() });
         }
         self.notes.write(&Line::Mended { label: WITH_THE_REST.into(), at: now() });
+    }
+
+    pub fn note_chore(&self, what: &str) {
+        self.notes.write(&Line::Chore { what: what.into() });
     }
 
     pub fn damage(&self, error: &anyhow::Error) {

@@ -8,9 +8,11 @@ mod extremes;
 mod gateways;
 mod keepers;
 mod lab;
+mod replacement;
 mod snapshots;
 mod store;
 mod strike;
+mod stripes;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -91,6 +93,9 @@ pub struct Options {
     /// Work in a volume, and keep taking, reading and deleting snapshots of it
     #[arg(long)]
     snapshots: bool,
+    /// Stripe the directories of frames and several others, and fail unless stripes go to other servers
+    #[arg(long)]
+    stripes: bool,
     /// The program under test [default: `baton` beside this one]
     #[arg(long)]
     baton: Option<PathBuf>,
@@ -160,6 +165,9 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
         cluster
             .baton(lab::PATIENCE, &["volume", "create", &format!("/{VOLUME}"), "--quota=1TiB"])?;
     }
+    if cluster.options.stripes {
+        cluster.stripe_new_directories()?;
+    }
     cluster.record("prepare", 0)?;
     cluster.await_record(0)?;
     for disk in cluster.servers.iter().map(|server| cluster.disk(server)) {
@@ -179,6 +187,9 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
             threads.spawn(move || move_slowly(cluster, path, calm, Rng::with_seed(seed)));
         }
         threads.spawn(move || do_chores(cluster, calm, chores));
+        if cluster.options.stripes {
+            threads.spawn(move || cluster.watch_stripes(calm));
+        }
         let take = move || cluster.keep_taking_snapshots(calm, Rng::with_seed(!seed >> 2));
         let taker = cluster.options.snapshots.then(|| threads.spawn(take));
         let survived = cause_faults(cluster, faults, &mut rng, length);
@@ -275,14 +286,13 @@ fn move_slowly(cluster: &Cluster, path: &str, calm: &AtomicBool, mut rng: Rng) {
 /// What else operators do to a cluster in use. None of it excuses anything.
 fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
     let patience = Duration::from_secs(10);
-    let done = |what: &str| cluster.notes.write(&Line::Chore { what: what.into() });
     while !calm.load(Ordering::Relaxed) {
         let shot = format!("/{}", SHOTS[rng.usize(..SHOTS.len())]);
         let to = &cluster.servers[rng.usize(..cluster.servers.len())].name;
         for words in [&["pin", &shot, "--to", to][..], &["gc"], &["unpin", &shot], &["warm", &shot]]
         {
             if cluster.disturb(patience, &shot, words) {
-                done(words[0]);
+                cluster.note_chore(words[0]);
             }
             sleep(Duration::from_millis(rng.u64(..2000)));
         }
@@ -295,8 +305,8 @@ fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
             let problems = said["problems"].as_array().map_or(&[][..], Vec::as_slice);
             match problems.iter().find(|problem| problem["fault"] != "unreadable") {
                 Some(problem) => cluster.damage(&anyhow!("fsck found, under load: {problem}")),
-                None if said["sound"] == true => done("fsck"),
-                None => done("fsck that could not read something"),
+                None if said["sound"] == true => cluster.note_chore("fsck"),
+                None => cluster.note_chore("fsck that could not read something"),
             }
         }
     }

@@ -9,7 +9,7 @@ use super::Seat;
 /// What a fault excuses. It never excuses a wrong answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Effect {
-    /// Nothing at all: a move, a wrong clock, or calls of an extreme size.
+    /// Nothing at all: a move, a wrong clock, the replacement of a mount, or calls of an extreme size.
     Harmless,
     /// Servers are lost or cut off, and the rest can go on: one takeover's worth of time.
     Takeover,

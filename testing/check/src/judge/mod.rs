@@ -190,6 +190,11 @@ pub fn may_lack_writes(history: &History, leases: Leases, client: u32, now: Time
     trouble.may_have_expired(client, since, now) || trouble.refusals(now, now).next().is_some()
 }
 
+/// Whether a fault was in force between two moments, or its allowance reached that far.
+pub fn was_troubled(history: &History, leases: Leases, from: Time, to: Time) -> bool {
+    Trouble::new(history, leases).during(from, to).next().is_some()
+}
+
 pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let trouble = Trouble::new(history, leases);
     let fates = Fates::new(history, &trouble);

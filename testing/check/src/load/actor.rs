@@ -151,8 +151,9 @@ impl<'a> Actor<'a> {
         if means::was_interrupted() {
             self.recorder.writer.write(&Line::Interrupted(stamp));
         }
-        // To follow a growing log takes any number of calls, and each has a bound of its own.
-        for at in means::read_on_at().into_iter().filter(|_| matches!(call, Call::Tail(..))) {
+        // To follow a growing log or to copy a frame takes several calls, and each has a bound of its own.
+        let has_steps = matches!(call, Call::Tail(..) | Call::Fill(_));
+        for at in means::went_on_at().into_iter().filter(|_| has_steps) {
             self.recorder.writer.write(&Line::Step(stamp, at));
         }
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.raw_os_error().unwrap_or(0)));

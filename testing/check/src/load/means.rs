@@ -16,6 +16,7 @@ use rustix::fs::{
 };
 use rustix::pipe::{SpliceFlags, splice};
 
+use super::tree::LARGE;
 use crate::history::{Means, Time, now};
 
 /// What a pipe is sure to hold, wherever in a page the bytes begin.
@@ -81,18 +82,22 @@ pub fn read(
         if read == 0 || matches!(means, Means::Plain | Means::CopyFileRange) {
             break;
         } else if filled < len {
-            READ_ON.with_borrow_mut(|moments| moments.push(now()));
+            go_on();
         }
     }
     bytes.truncate(filled);
     Ok(bytes)
 }
 
-thread_local!(static READ_ON: RefCell<Vec<Time>> = const { RefCell::new(Vec::new()) });
+thread_local!(static WENT_ON: RefCell<Vec<Time>> = const { RefCell::new(Vec::new()) });
 
-/// When a system call had given some bytes and the next began, since this thread last asked.
-pub fn read_on_at() -> Vec<Time> {
-    READ_ON.take()
+fn go_on() {
+    WENT_ON.with_borrow_mut(|moments| moments.push(now()));
+}
+
+/// When one system call had done its part and the next began, since this thread last asked.
+pub fn went_on_at() -> Vec<Time> {
+    WENT_ON.take()
 }
 
 fn read_some(
@@ -196,7 +201,14 @@ fn write_some(
         }
         Means::CopyFileRange => {
             let source = scratch.open()?;
+            go_on();
             source.write_all_at(bytes, 0)?;
+            // Only what the store has can be copied by the store.
+            if bytes.len() >= LARGE {
+                go_on();
+                source.sync_all()?;
+            }
+            go_on();
             Ok(copy_file_range(&source, Some(&mut 0), file, Some(&mut offset), bytes.len())?)
         }
         Means::Splice => {

@@ -129,7 +129,7 @@ fn read_files(actor: &mut Actor) {
 }
 
 fn make_frames(actor: &mut Actor) {
-    let mut living: Vec<(Stamp, u8)> = Vec::new();
+    let mut living = Vec::new();
     while actor.pause(20) {
         if living.len() < 6 {
             let frame = actor.new_stamp();
@@ -139,15 +139,25 @@ fn make_frames(actor: &mut Actor) {
                     && (!actor.one_in(4) || actor.did(Call::Backdate(frame)))
                     && (!actor.one_in(2) || actor.did(Call::Sync(file)));
                 if actor.did(Call::Close(file)) && fine {
-                    living.push((frame, 1));
+                    living.push(Living { frame, step: 1 });
                 }
             }
         } else {
-            let (frame, step) = living.swap_remove(actor.rng.usize(..living.len()));
-            if actor.did(Call::Advance(frame, step)) && usize::from(step) + 1 < LIFE.len() {
-                living.push((frame, step + 1));
-            }
+            advance_one(actor, &mut living);
         }
+    }
+}
+
+/// A frame, and the next step of its life.
+pub struct Living {
+    pub frame: Stamp,
+    pub step: u8,
+}
+
+pub fn advance_one(actor: &mut Actor, living: &mut Vec<Living>) {
+    let Living { frame, step } = living.swap_remove(actor.rng.usize(..living.len()));
+    if actor.did(Call::Advance(frame, step)) && usize::from(step) + 1 < LIFE.len() {
+        living.push(Living { frame, step: step + 1 });
     }
 }
 

@@ -23,6 +23,8 @@ pub const CROWD: u32 = 500;
 pub const ASSET: Stamp = Stamp(1);
 pub const BALLAST: Stamp = Stamp(2);
 pub const ASSET_LEN: usize = 100_000;
+/// From this length on, `copy_file_range` has the store copy the blocks.
+pub const LARGE: usize = 1 << 20;
 /// 2001, in nanoseconds.
 pub const BACKDATE: i64 = 1_000_000_000_000_000_000;
 
@@ -208,14 +210,18 @@ pub fn stamp_of(bytes: &[u8], place: u32, len: usize) -> Stamp {
     stamp.filter(|&stamp| bytes == stamped(stamp, place, len)).unwrap_or(Stamp::GARBAGE)
 }
 
-pub fn frame_bytes(frame: Stamp) -> Vec<u8> {
+pub fn frame_len(frame: Stamp) -> usize {
     let mut rng = Rng::with_seed(!frame.0);
     let longest = match rng.u8(..100) {
         0 => 1_500_000,
         1..25 => 150_000,
         _ => 10_000,
     };
-    stamped(frame, 0, rng.usize(8..longest))
+    rng.usize(8..longest)
+}
+
+pub fn frame_bytes(frame: Stamp) -> Vec<u8> {
+    stamped(frame, 0, frame_len(frame))
 }
 
 /// Makes the tree, once, in an empty file system.

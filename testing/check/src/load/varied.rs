@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 
 use super::actor::Actor;
-use super::roles::{any, any_shot, busy_shot, write};
+use super::roles::{Living, advance_one, any, any_shot, busy_shot, write};
 use super::tree::{self, WATCHED_SLOTS};
 use crate::history::{Call, File, Means, Reply, Trial, VARIED};
 
-pub const ROLES: [fn(&mut Actor); 4] = [write_by_any_means, read_by_any_means, misfire, run_trials];
+pub const ROLES: [fn(&mut Actor); 5] =
+    [write_by_any_means, read_by_any_means, misfire, run_trials, copy_frames];
 
 /// Only these can append.
 const ASYNCHRONOUS: [Means; 2] = [Means::IoUring, Means::Libaio];
@@ -69,6 +70,28 @@ fn run_trials(actor: &mut Actor) {
         let trial = any(actor, [Blocks, Blocks, HugeOffsets, WriteUnderMapping, LongAppend]);
         if actor.is_mount() || trial == HugeOffsets {
             actor.call(Call::Try(trial));
+        }
+    }
+}
+
+/// Each frame outlives the file that it was copied from, often by more than a write lease.
+fn copy_frames(actor: &mut Actor) {
+    let mut living = Vec::new();
+    while actor.is_mount() && actor.pause(1500) {
+        if living.len() < 3 {
+            let mut stamps = std::iter::repeat_with(|| actor.new_stamp());
+            let frame =
+                stamps.find(|&it| tree::frame_len(it) >= tree::LARGE).expect("it is endless");
+            if actor.did(Call::Open(File::Frame(frame))) {
+                actor.means = Means::CopyFileRange;
+                let copied = actor.did(Call::Fill(frame));
+                actor.means = Means::Plain;
+                if actor.did(Call::Close(File::Frame(frame))) && copied {
+                    living.push(Living { frame, step: 1 });
+                }
+            }
+        } else {
+            advance_one(actor, &mut living);
         }
     }
 }
