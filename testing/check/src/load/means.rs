@@ -7,15 +7,12 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 
 use io_uring::{IoUring, opcode, types};
-use rustix::fs::{
-    AtFlags, OFlags, StatxFlags, copy_file_range, fcntl_getfl, fstatfs, sendfile, statx,
-};
+use rustix::fs::{AtFlags, StatxFlags, copy_file_range, fcntl_getfl, fstatfs, sendfile, statx};
 use rustix::pipe::{SpliceFlags, splice};
 
+use super::stores::StoresSince;
 use super::tree::LARGE;
 use crate::history::{Means, Time, now};
 
@@ -30,33 +27,6 @@ impl Scratch {
     fn open(&self) -> io::Result<File> {
         File::options().read(true).write(true).create(true).truncate(true).open(&self.0)
     }
-}
-
-static MAPPINGS_MADE: AtomicU64 = AtomicU64::new(0);
-static MAPPINGS_GONE: AtomicU64 = AtomicU64::new(0);
-
-/// Must outlive each shared writable mapping of this process.
-pub struct MayStore(());
-
-impl MayStore {
-    pub fn begin() -> MayStore {
-        MAPPINGS_MADE.fetch_add(1, SeqCst);
-        MayStore(())
-    }
-}
-
-impl Drop for MayStore {
-    fn drop(&mut self) {
-        MAPPINGS_GONE.fetch_add(1, SeqCst);
-    }
-}
-
-/// Whether a mount may refuse a ring's read (D19) that began when so many mappings had gone.
-fn may_refuse_a_ring(file: &File, mappings_gone: u64) -> io::Result<bool> {
-    let flags = fcntl_getfl(file)?;
-    let may_be_uncached = flags.intersects(OFlags::RDWR | OFlags::DIRECT);
-    Ok(flags.contains(OFlags::APPEND)
-        || may_be_uncached && MAPPINGS_MADE.load(SeqCst) > mappings_gone)
 }
 
 /// This asks the mount nothing.
@@ -110,13 +80,13 @@ fn read_some(
     match means {
         Means::Plain => file.read_at(bytes, offset),
         Means::IoUring | Means::Libaio => {
-            let mappings_gone = MAPPINGS_GONE.load(SeqCst);
+            let stores = StoresSince::now();
             match submit(file, means, false, offset, bytes.as_mut_ptr(), bytes.len()) {
                 // We read instead, as libuv does.
                 Err(error)
                     if matches!(means, Means::IoUring)
                         && error.raw_os_error() == Some(libc::EOPNOTSUPP)
-                        && may_refuse_a_ring(file, mappings_gone)? =>
+                        && stores.may_refuse_a_ring(fcntl_getfl(file)?) =>
                 {
                     file.read_at(bytes, offset)
                 }

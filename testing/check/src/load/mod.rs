@@ -15,6 +15,7 @@ mod process_lock;
 mod programs;
 mod roles;
 mod snapshots;
+mod stores;
 pub mod tree;
 mod trials;
 mod varied;

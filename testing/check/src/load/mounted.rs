@@ -16,7 +16,9 @@ use rustix::fs::{CWD, FallocateFlags, RawDir, RenameFlags, SeekFrom, XattrFlags}
 
 use super::mapper::{Mapper, copy};
 use super::tree::SCRATCH_PATH;
-use super::{Access, Attributes, FileSystem, Handle, LockKind, Options, Rename, XATTR, means};
+use super::{
+    Access, Attributes, FileSystem, Handle, LockKind, Options, Rename, XATTR, means, stores,
+};
 use crate::history::{FalseStart, Means, now};
 
 pub struct Mounted {
@@ -226,7 +228,7 @@ impl Handle for Opened {
 
     #[allow(unsafe_code)]
     fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let _may_store = means::MayStore::begin();
+        let _may_store = stores::MAPPINGS.begin();
         // SAFETY: as in `peek`.
         let mut mapping = unsafe { MmapMut::map_mut(&self.file) }?;
         copy(bytes, &mut mapping[offset as usize..][..bytes.len()])?;

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::actor::read_to_end;
 use super::tree::{self, stamped};
-use super::{Access, FileSystem, Handle, mapper, means};
+use super::{Access, FileSystem, Handle, mapper, stores};
 use crate::history::{Means, Reply, Stamp, Trial};
 
 /// Called after each system call, since each has a bound of its own.
@@ -85,7 +85,7 @@ fn write_under_mapping(path: &Path, step: Step) -> Finding {
     let file = create(path)?;
     step();
     file.set_len(PAGE)?;
-    let _may_store = means::MayStore::begin();
+    let _may_store = [stores::MAPPINGS.begin(), stores::CONSTANT_STORES.begin()];
     // SAFETY: only the kernel ever touches the mapped bytes, in `copy`.
     let mut page = unsafe { MmapMut::map_mut(&file) }?;
     let (finished, begin, mut written) = (AtomicBool::new(false), Instant::now(), 0);
