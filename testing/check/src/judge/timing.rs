@@ -249,6 +249,8 @@ fn hold_outs<'c>(
     silences.filter(move |silence| {
         if trouble.kills(silence, client) {
             from <= trouble.lease_end(silence, to) && trouble.killed_at(client) == silence.begin
+        } else if trouble.revokes(silence, client) {
+            from <= trouble.lease_end(silence, to)
         } else {
             from <= silence.end.saturating_add(trouble.allowance)
         }

@@ -40,6 +40,19 @@ fn a_lock_that_a_revoked_client_could_not_release_lasts_as_long_as_its_lease() {
 }
 
 #[test]
+fn a_read_waits_for_a_revoked_mounts_buffer_until_its_lease_ends_and_no_longer() {
+    let reads = |revoked_until, begin, end| {
+        let mut story = Story::new();
+        let record = story.does(ANN, 900, Append(LOG));
+        story.long(BOB, begin, end, Tail(LOG, 0), Reply::Records(vec![record]));
+        story.under(Effect::Revoked(ANN), 1000, revoked_until)
+    };
+    reads(5000, 12_000, 21_000).is_lawful();
+    reads(5000, 21_100, 26_000).breaks(Promise::NoHang);
+    reads(60_000, 21_100, 26_000).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_descriptor_from_before_an_expiry_is_refused_and_a_new_one_works() {
     let (story, ..) = succeeded();
     for change in [Write(JOB, 0..1), Truncate(JOB), Punch(JOB), Chown(JOB), Chmod(JOB)] {
