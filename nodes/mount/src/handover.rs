@@ -23,8 +23,9 @@ use crate::{Mount, Options};
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A pause lets all callers go on once after this, and then after twice as long each time.
 const FIRST_ROUND: Duration = Duration::from_millis(10);
-/// Of each pause. The later ones are for a slow machine, or a buffer that takes long to store.
-const ROUNDS: [u32; 4] = [8, 9, 10, 11];
+/// Of each pause. One of eight rounds ends within the bound on a call, and only such are made for as long as a
+/// call in hand may be waiting for a silent client. The last is for a slow machine, or a buffer that takes long to store.
+const ROUNDS: [u32; 6] = [8, 8, 8, 8, 8, 11];
 /// Work that outlasts the client's by this much may be waiting for a page that a resting fetch has locked.
 const WORK_TAKES: Duration = Duration::from_millis(20);
 /// The mount runs freely for so long after a pause in which it has not come to rest.

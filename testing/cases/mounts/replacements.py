@@ -161,6 +161,23 @@ def new_process_that_stops_at_its_last_step_harms_the_old_mount(c):
     return tasks.symptom()
 
 
+@case(*ONE_SERVER, "--write-lease", "12s", bug="H2100")
+def replacement_holds_up_all_calls_for_long_while_one_waits_for_a_silent_mount(c):
+    """A pause that reaches round 8 lasts 5 s. The log tells of that, where a clock would depend on the machine."""
+    begin_to_replace(c, "old", prefix=("env", "NO_COLOR=1", "BATON_LOG=info,baton_mount::handover=debug"))
+    assert wait_until(lambda: c.times_logged("old", "mounted mountpoint="), 90)
+    put(c.b + "/frame", bytes(PAGE))
+    script = f"import mmap, os, time; pages = mmap.mmap(os.open('{c.b}/frame', os.O_RDWR), 0); pages.write(b'tile'); os.kill({c.pid('mount-1')}, {signal.SIGSTOP:d}); time.sleep(600)"
+    mapper = subprocess.Popen([sys.executable, "-c", script])
+    assert wait_until(lambda: is_stopped(c.pid("mount-1")), 90)
+    writer = subprocess.Popen(["dd", "if=/dev/zero", f"of={c.a}/frame", "count=1", "conv=notrunc,fsync", "status=none"])
+    assert wait_until(lambda: writer.poll() is not None or b"vfs_write" in get(f"/proc/{writer.pid}/stack"))
+    replace(c)
+    c.signal("mount-1", signal.SIGCONT), mapper.kill()
+    assert writer.wait(90) == 0
+    return c.times_logged("old", "not yet at rest round=8") > 0 and "a pause has outlasted the bound on a call"
+
+
 @case(*ONE_SERVER, bug="W1881")
 def mount_that_fails_statfs_is_covered(c):
     """As one does whose store refuses it."""
