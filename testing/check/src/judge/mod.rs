@@ -93,6 +93,8 @@ const UNASKED_LAG: Time = 2 * SECOND + SECOND / 2;
 /// its own waking. Half of it is the time for which a machine can stand still without the history knowing.
 const MOMENT: Time = SECOND;
 
+const BRIEF: Time = SECOND / 2;
+
 /// What every check works from.
 struct Case<'h> {
     history: &'h History,
@@ -100,6 +102,8 @@ struct Case<'h> {
     fates: Fates<'h>,
     /// For each file, the clients that opened it to write it.
     writers: HashMap<File, BTreeSet<u32>>,
+    /// The calls that took longer than [`BRIEF`].
+    slow: Vec<&'h Op>,
     descriptors: Descriptors,
     pages: Pages<'h>,
     snapshots: Snapshots,
@@ -170,6 +174,14 @@ impl<'h> Case<'h> {
         (self.condemns != Some(OpenBug::H25) && fetches.any(could_be_stored_into)).then_some(file)
     }
 
+    /// The calls that were under way at some moment from `from` to `to`.
+    fn calls_during(&self, from: Time, to: Time) -> impl Iterator<Item = &'h Op> + Clone {
+        let (ops, since) = (&self.history.ops, from.saturating_sub(BRIEF));
+        let earlier = self.slow.iter().copied().take_while(move |op| op.begin < since);
+        let begun = earlier.chain(&ops[ops.partition_point(|op| op.begin < since)..]);
+        begun.take_while(move |op| op.begin <= to).filter(move |op| from <= op.end)
+    }
+
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
     fn group<K: Ord>(&self, key: impl Fn(&Call) -> Option<K>) -> BTreeMap<K, Vec<&'h Op>> {
         let mut groups = BTreeMap::<K, Vec<&Op>>::new();
@@ -210,6 +222,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
         fates,
         trouble,
         writers,
+        slow: history.ops.iter().filter(|op| op.end - op.begin > BRIEF).collect(),
         descriptors,
         pages,
         snapshots: Snapshots::new(history),

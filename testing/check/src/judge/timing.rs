@@ -185,11 +185,10 @@ fn waits_for(case: &Case, op: &Op, rival: &Client, silence: &Fault) -> bool {
         _ if looks_at_buffered_writes(case, op, rival, silence) => true,
         // It collects the stores of its mount, and so meets the pages that such a fetch has locked.
         Call::SyncAll if case.condemns != Some(OpenBug::H25) => {
-            let begun = case.history.ops.iter().take_while(|other| other.begin < op.end);
+            let begun = case.slow.iter().take_while(|other| other.begin < op.end);
             let mut beside = begun.filter(|it| it.client() == op.client() && op.begin < it.end);
             beside.any(|other| {
                 pages::used_by(other, case.history).is_some()
-                    && other.end - other.begin > SECOND / 2
                     && waits_for(case, other, rival, silence)
             })
         }
@@ -226,9 +225,8 @@ fn looks_at_buffered_writes(case: &Case, op: &Op, rival: &Client, silence: &Faul
         _ => false,
     };
     let lease = case.trouble.read_lease;
-    let begun = case.history.ops.iter().take_while(|it| it.begin <= silence.begin + lease);
-    let mut last = begun
-        .filter(|it| it.client() == rival.number && silence.begin <= it.end.saturating_add(lease));
+    let around = case.calls_during(silence.begin.saturating_sub(lease), silence.begin + lease);
+    let mut last = around.filter(|it| it.client() == rival.number);
     let Some(written) = last.clone().filter(writes).map(|it| it.end).max() else { return false };
     let commits =
         |it: &Op| it.call == SyncAll || matches!(it.call, Sync(of) | Stat(of) if Some(of) == file);
