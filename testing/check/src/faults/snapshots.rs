@@ -36,6 +36,7 @@ impl Cluster<'_> {
     pub fn account_for_blocks(&self, snapshots: Vec<Snapshot>) -> Result<()> {
         let none_is_missing =
             || output(&mut self.fsck(PATIENCE, "--deep")).map(|said| eprint!("{said}"));
+        self.store.age_drafts()?;
         self.baton(PATIENCE, &["gc"])?;
         none_is_missing()?;
         let in_use = self.store.blocks()?.len();

@@ -144,6 +144,16 @@ impl Store {
         Ok(names.lines().filter(is_block).map(String::from).collect())
     }
 
+    /// The directory store keeps the draft of a dead writer for ten minutes. This lets them pass.
+    pub fn age_drafts(&self) -> Result<()> {
+        match self.kind {
+            Kind::Directory => self.run(
+                "find ext4/store*/data -ignore_readdir_race -name '_draft-*' -exec touch -cd '-1 hour' {} +",
+            ),
+            Kind::Rados => Ok(()),
+        }
+    }
+
     /// The files of the directory store that hold directory pages with this text in them.
     pub fn pages_with(&self, text: &str) -> Result<Vec<PathBuf>> {
         let folder = self.dir.join("ext4/store/dir");
