@@ -203,6 +203,7 @@ impl<'a> Actor<'a> {
         match *call {
             Call::Open(file) => {
                 let access = match file {
+                    File::Frame(_) if self.means == Means::CopyFileRange => Access::CreateForCopy,
                     File::Frame(_) | File::Orphan(_) | File::Draft(_) => Access::Create,
                     File::Log(..) | File::Scroll | File::Burst(_) => Access::Append,
                     _ if self.roundabout => Access::Direct,

@@ -81,7 +81,9 @@ impl FileSystem for Library {
         synchronous: bool,
     ) -> io::Result<Box<dyn Handle>> {
         let file = match access {
-            Access::Create => self.wait(self.paths.create_new(self.top.join(path))),
+            Access::Create | Access::CreateForCopy => {
+                self.wait(self.paths.create_new(self.top.join(path)))
+            }
             Access::Read | Access::DirectRead => {
                 self.wait(self.paths.open(self.top.join(path), baton_client::Access::Read))
             }

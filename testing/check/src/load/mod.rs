@@ -49,6 +49,8 @@ pub enum Access {
     Append,
     /// `O_CREAT | O_EXCL`.
     Create,
+    /// The same with `O_WRONLY`. A mount leaves copies into any other descriptor to Linux, which reads and writes.
+    CreateForCopy,
 }
 
 #[derive(Clone, Copy)]

@@ -69,8 +69,10 @@ impl FileSystem for Mounted {
         synchronous: bool,
     ) -> io::Result<Box<dyn Handle>> {
         let mut options = File::options();
-        options.read(true).write(!matches!(access, Access::Read | Access::DirectRead));
-        options.append(access == Access::Append).create_new(access == Access::Create);
+        options.read(access != Access::CreateForCopy);
+        options.write(!matches!(access, Access::Read | Access::DirectRead));
+        options.append(access == Access::Append);
+        options.create_new(matches!(access, Access::Create | Access::CreateForCopy));
         let sync = if fastrand::bool() { libc::O_SYNC } else { libc::O_DSYNC };
         let direct = matches!(access, Access::Direct | Access::DirectRead);
         let flag = |wanted, flag| if wanted { flag } else { 0 };

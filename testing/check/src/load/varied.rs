@@ -82,13 +82,12 @@ fn copy_frames(actor: &mut Actor) {
             let mut stamps = std::iter::repeat_with(|| actor.new_stamp());
             let frame =
                 stamps.find(|&it| tree::frame_len(it) >= tree::LARGE).expect("it is endless");
-            if actor.did(Call::Open(File::Frame(frame))) {
-                actor.means = Means::CopyFileRange;
-                let copied = actor.did(Call::Fill(frame));
-                actor.means = Means::Plain;
-                if actor.did(Call::Close(File::Frame(frame))) && copied {
-                    living.push(Living { frame, step: 1 });
-                }
+            actor.means = Means::CopyFileRange;
+            let is_open = actor.did(Call::Open(File::Frame(frame)));
+            let is_copied = is_open && actor.did(Call::Fill(frame));
+            actor.means = Means::Plain;
+            if is_open && actor.did(Call::Close(File::Frame(frame))) && is_copied {
+                living.push(Living { frame, step: 1 });
             }
         } else {
             advance_one(actor, &mut living);
