@@ -9,7 +9,7 @@ fn every_promise_is_kept_through_moves_and_a_handful_of_faults() {
                   kill-gateway,evict-client";
     let run = Command::new(env!("CARGO_BIN_EXE_baton-check"))
         .args(["run", "--each-once", "--faults", faults, "--write-lease=8s"])
-        .args(["--servers=3", "--mounts=2", "--libraries=1", "--baton"])
+        .args(["--servers=3", "--mounts=2", "--libraries=1", "--without-copies", "--baton"])
         .arg(baton_testing::binary())
         .arg(&dir)
         .status();

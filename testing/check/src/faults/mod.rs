@@ -96,6 +96,9 @@ pub struct Options {
     /// Stripe the directories of frames and several others, and fail unless stripes go to other servers
     #[arg(long)]
     stripes: bool,
+    /// Copy no large frames
+    #[arg(long)]
+    without_copies: bool,
     /// The program under test [default: `baton` beside this one]
     #[arg(long)]
     baton: Option<PathBuf>,

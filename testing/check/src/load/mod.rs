@@ -199,6 +199,9 @@ pub struct Options {
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
+    /// Copy no large frames
+    #[arg(long)]
+    without_copies: bool,
     /// A number that no other client of this history has, or has had
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..1 << 20))]
     client: u32,

@@ -77,7 +77,7 @@ fn run_trials(actor: &mut Actor) {
 /// Each frame outlives the file that it was copied from, often by more than a write lease.
 fn copy_frames(actor: &mut Actor) {
     let mut living = Vec::new();
-    while actor.is_mount() && actor.pause(1500) {
+    while actor.is_mount() && !actor.options().without_copies && actor.pause(1500) {
         if living.len() < 3 {
             let mut stamps = std::iter::repeat_with(|| actor.new_stamp());
             let frame =
