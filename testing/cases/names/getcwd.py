@@ -58,6 +58,19 @@ def getcwd_of_an_idle_process_lags(c):
     return paths_after_moves(c, 7)
 
 
+@case(bug="W2120")
+def getcwd_lags_behind_a_rename_that_follows_its_own_across_servers(c):
+    """No answer to such a rename brings the directory's attributes, by which a shard knows who may be working in it."""
+    os.mkdir(c.b + "/wip"), os.mkdir(c.b + "/final")
+    assert c.baton("move", "/final", "--to", "server-1") == 0
+    for n in range(10):
+        os.makedirs(f"{c.a}/wip/{n}/take"), os.chdir(f"{c.a}/wip/{n}/take")
+        os.rename(f"{c.a}/wip/{n}", f"{c.a}/final/{n}")
+        os.rename(f"{c.b}/final/{n}", f"{c.b}/final/{n}.best")
+        if (path := os.getcwd()) != f"{c.a}/final/{n}.best/take":
+            return f"once another mount had renamed {n} to {n}.best, getcwd gave {path[len(c.a):]}"
+
+
 @case(bug="W9", fails="always")
 def getcwd_on_a_frozen_mount_lags(c):
     os.makedirs(c.b + "/wip/take"), os.mkdir(c.b + "/final")

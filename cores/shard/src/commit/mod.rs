@@ -135,11 +135,24 @@ impl Clients {
 
     /// A kernel goes on using an owner, or a directory's place, that has been revoked. So those who cache the
     /// inode now are among those whom a `CatchUp` reaches after this session's change.
-    pub fn keep_watchers(
+    pub fn keep_watchers(&mut self, cx: &Context, id: Id, by: Principal) {
+        self.keep_those_watching(cx, id, by.credential, |it| it != by.session);
+    }
+
+    /// The answer to a rename across shards does not have the moved directory's attributes. So its caller
+    /// caches them no more, though it may be working there when another renames that directory.
+    pub fn keep_the_mover(&mut self, cx: &Context, id: Id, steps: &[Step], by: Principal) {
+        if steps.iter().any(|step| matches!(step, Step::Reparent(_))) {
+            self.keep_those_watching(cx, id, by.credential, |it| it == by.session);
+        }
+    }
+
+    fn keep_those_watching(
         &mut self,
         cx: &Context,
         id: Id,
-        Principal { credential, session }: Principal,
+        credential: u64,
+        is_kept: impl Fn(SessionId) -> bool,
     ) {
         let Clients { caps, sessions, callbacks, .. } = self;
         let watchers = Vec::from_iter(callbacks.expected_holders(id));
@@ -147,7 +160,7 @@ impl Clients {
         let holders = caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it));
         for client in holders.chain(watchers) {
             cx.budget.charge_turn(1);
-            if client.session() != session && client.may_be_using(cx, id) {
+            if is_kept(client.session()) && client.may_be_using(cx, id) {
                 callbacks.expect_hold(cx, id, Principal { credential, session: client.session() });
             }
         }

@@ -274,12 +274,9 @@ fn prepare(
     }
     cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
     let ends = draft.change.ends;
-    clients.watch_a_move(
-        cx,
-        id,
-        steps,
-        Principal { credential: command.credential, session: call.session },
-    );
+    let caller = Principal { credential: command.credential, session: call.session };
+    clients.watch_a_move(cx, id, steps, caller);
+    clients.keep_the_mover(cx, id, steps, caller);
     let intent = Intent { txn, steps: steps.to_vec(), coordinator, part, is_stuck: false };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     // A coordinator on this shard can decide before the intent is stored, and nobody here knows
