@@ -34,3 +34,21 @@ In seed 40393 the stripes were on two or three servers in 49 of 62 looks.
 ## The split
 The 2,500 lines of `scripts/check-black-box` are now `testing/black_box`. The loads and the rules were moved by a script, and the cluster and the faults by hand. Each client keeps its name, and so its dice.
 Before and after, the judge printed the same bytes for five kept histories, two of which fail, with and without `--strict`, and judged the same 118 planted histories rightly.
+
+## W2120: `getcwd` after a mount's own rename across shards
+Seed 40189 of `rivals-options` broke "D4 names" with no fault in force. A process renamed the parent of its working directory to another shard's directory. 29 ms later another mount renamed it again, which took 12 ms, and `getcwd` gave the old name for 0.8 s.
+The judge concedes W9 only after a rename that has waited 50 ms for the mount, so it was right to condemn this.
+
+The rule is that a directory's rename waits for every mount that may be working below it. The shard takes those to be the holders of its attributes, and keeps them as watchers when a rename revokes those. It left out the caller, who on one shard gets them back in the answer. Across shards it does not.
+A script showed the stale path in 65 of 75 tries. The participant now keeps the caller as a watcher too, for a read lease as any other, and the script showed it in none of 75.
+The case fails on `78ff799d` at its first rename, and passed 20 times of 20 with the fix.
+
+The script does not quite repeat the history. There the process had looked at `..` between the two renames, and in the script such a look heals the mount. We take it that the look was answered without a lease, and have not shown that. The fix covers the history either way, if the mount held the attributes before its own rename.
+We did not have the mount fetch the attributes again after its rename. That would cost a round trip, and rely on getting a lease.
+
+## P2121: `EINTR` from io_uring, with no race
+The reports' black box got one `EINTR` in seed 41006. Its record does not name a change that fails, so we replayed that client's dice on a local disk until 1,087 records had agreed: it was a write by io_uring at offset 6,000.
+Another mount had just lengthened the file from 3,000 bytes to 12,100 and synced it, while one server was mute and another's connections were reset.
+
+By our reading, the mount had learned the new size from a fault of its mapping and not from a `CatchUp`, so it had not passed the inode's lock. It keeps the sizes that the kernel may believe as spans, and 6,000 lay in one. So it took the write for a possible append, which it refuses.
+64 tries without faults did not show it, nor did six with the mount frozen meanwhile. It stays open. The error is honest, and the black box does not concede it.
