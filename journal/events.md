@@ -98,3 +98,11 @@ One gap is left, and is in the manual. Linux tells a mount of a last close only 
 A follower missed none of 472 frames while two servers were added and one was drained and forgotten. After `adopt` its cursor was refused, and the old events could still be read. Seeds 64 to 1563 of `--events` passed.
 With 3 servers and 2 mounts, and with 30 and 20, on a busy machine: setting a limit took 0.15 to 0.36 s and 0.48 to 1.3 s, listing limits 0.03 to 0.07 s and 0.07 to 0.11 s, and `baton events` of a nearly empty volume 0.04 to 0.08 s and 0.34 to 0.79 s.
 Beside servers of wire 19, `baton limit` sent its order to one of those and timed out (P1963). It now looks at the level first, which was checked by hand only.
+
+## A search that a rename overtakes (W2061)
+
+Seed 45000039 of `--events` had a follower miss a `write`. Its file was named in a deep directory, and so not where it was born. The reader searched the tree below its path, and a directory above was exchanged just then.
+The search began at the old path and at the directories that were known to have moved, so it saw nothing, and the event passed for one of another tree.
+
+The rule is that **a search shows absence only if no directory has left its reach meanwhile.** The reader now also searches the directories that were renamed during the search, until there are no new ones.
+After 16 repeats it shows the event without a path, as it does beyond a million names. To search the whole tree again would have been simpler, but would seldom end in a busy volume.

@@ -96,6 +96,7 @@ defences! {
     HeirsKeepTheLocks,
     CatchUpsTakeTurns,
     WatchersAreWaitedOutOnce,
+    SearchesFollowRenames,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::events::{Action, Dentry};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Name, NameHash};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use crate::{Client, Error, Result};
 const SCANS_AT_ONCE: usize = 64;
 /// A file that has left its birthplace is sought among so many names below the path that was asked for.
 const SEARCHED_MAX: usize = 1 << 20;
+/// So often a round follows directories that were renamed during its search. Then the events go without a path.
+const REPEATS_MAX: u32 = 16;
 
 /// A file of which no earlier event has given a name.
 #[derive(Default)]
@@ -45,6 +48,9 @@ pub struct Survey {
     /// What the last search has seen. It counts only after the events up to then.
     sightings: Vec<(Id, Dentry)>,
     absent: Vec<Id>,
+    /// The files that the search of the tree has not seen. They are absent unless a directory was renamed meanwhile.
+    unseen: Vec<Id>,
+    repeats: u32,
     /// No search is made twice.
     sought_at_home: FxHashSet<Id>,
     sought_away: FxHashSet<Id>,
@@ -52,6 +58,8 @@ pub struct Survey {
     changed_since: FxHashSet<Id>,
     /// The directories that have been renamed since its start.
     moved: BTreeSet<Id>,
+    /// Those of them that were not known when the last search of the tree began.
+    newly_moved: Vec<Id>,
     /// Names that other files had at the end of the round, and that the next may need.
     pub spare: Vec<(Id, Dentry)>,
 }
@@ -90,7 +98,9 @@ impl Survey {
     fn learn_from(&mut self, Renaming { id, old, new }: Renaming, dirs: &mut DirNames) {
         if id.is_directory() {
             old.or(new).into_iter().for_each(|name| dirs.presume(id, name));
-            self.moved.extend(old.and(new).map(|_| id));
+            if old.and(new).is_some() && self.moved.insert(id) {
+                self.newly_moved.push(id);
+            }
             return;
         }
         old.into_iter().for_each(|name| self.name(id, name));
@@ -123,6 +133,10 @@ impl Survey {
                 self.spare.push((id, name));
             }
         }
+        self.unseen.retain(|it| self.unnamed.contains_key(it));
+        if self.newly_moved.is_empty() || is_off(Defence::SearchesFollowRenames) {
+            self.absent.append(&mut self.unseen);
+        }
         std::mem::take(&mut self.absent)
             .into_iter()
             .for_each(|it| self.settle(it, &Naming::Elsewhere));
@@ -152,6 +166,14 @@ impl Survey {
         below: (Id, &[Name]),
     ) -> Result<bool> {
         let unknown = self.unknown(dirs);
+        if !self.unseen.is_empty() {
+            self.repeats += 1;
+            let tops = std::mem::take(&mut self.newly_moved);
+            if self.repeats > REPEATS_MAX || !self.search_below(client, tops, &unknown).await? {
+                self.unseen.clear();
+            }
+            return Ok(true);
+        }
         let at_home =
             Vec::from_iter(unknown.iter().copied().filter(|it| self.sought_at_home.insert(*it)));
         if !at_home.is_empty() {
@@ -180,7 +202,7 @@ impl Survey {
         }
         self.scan(client, parents, &unknown, 0).await?;
         if !files.is_empty() && self.search_tree(client, below, &unknown).await? {
-            self.absent.extend(files);
+            self.unseen = files;
         }
         Ok(!away.is_empty())
     }
@@ -201,7 +223,19 @@ impl Survey {
             self.sightings.extend(top.map(|id| (id, Dentry { dir, name: name.clone() })));
         }
         let tops = top.filter(Id::is_directory).into_iter().chain(self.moved.iter().copied());
-        let (mut left, mut seen) = (Vec::from_iter(tops), 0);
+        let tops = Vec::from_iter(tops);
+        self.newly_moved.clear();
+        self.search_below(client, tops, unknown).await
+    }
+
+    /// Returns whether it has seen all that is below these directories.
+    async fn search_below(
+        &mut self,
+        client: &Client,
+        mut left: Vec<Id>,
+        unknown: &BTreeSet<Id>,
+    ) -> Result<bool> {
+        let mut seen = 0;
         while !left.is_empty() && seen < SEARCHED_MAX {
             let (next, before) =
                 (left.split_off(left.len().saturating_sub(SCANS_AT_ONCE)), self.sightings.len());

@@ -136,6 +136,39 @@ mod defences {
         });
     }
 
+    /// W2061.
+    #[test]
+    fn a_frame_is_not_missed_if_its_directory_is_renamed_while_a_reader_seeks_its_name() {
+        needs(Defence::SearchesFollowRenames, "the frame's event", async |stage| {
+            let (operator, replace) = (&stage.operator, RenameMode::Replace);
+            let volume = operator.create_volume(&name("show")).await.unwrap().id;
+            let out = mkdir_on(&stage, volume, "out", A).await;
+            let inbox = mkdir_on(&stage, volume, "in", B).await;
+            let file = operator.create(out, &name("f"), Kind::File).await.unwrap().id;
+            operator.rename((out, name("f")), (inbox, name("f")), replace).await.unwrap();
+            operator.client.events(volume, None).record(Some(secs(999))).await.unwrap();
+            operator.open(file, Access::Write).append(1).await.unwrap();
+            sleep(READ_LEASE).await;
+
+            // It looks at the inode just before it searches the tree.
+            let (reader, gate) = (stage.cluster.client(), Gate::default());
+            let number = reader.number;
+            let _slow = Rule::hold(&gate, move |traffic| {
+                matches!(traffic, Traffic::Up { client, message: ToShard::Request(it), .. }
+                    if client == number && it.op.target() == file)
+            });
+            let rename = async {
+                gate.reached().await;
+                let (from, to) = ((volume, name("in")), (volume, name("done")));
+                operator.rename(from, to, replace).await.unwrap();
+                gate.open();
+            };
+            let mut follower = Follower::new(reader.client.events(volume, None), vec![name("in")]);
+            let (shown, ()) = futures::join!(news(&mut follower), rename);
+            assert_eq!(shown.unwrap(), ["Write in/f"], "the frame's event");
+        });
+    }
+
     #[test]
     fn a_server_whose_clock_is_behind_does_not_put_a_frame_before_the_rename_of_its_directory() {
         needs(Defence::ShardsShareClocks, "staging/sub/f", async |stage| {
