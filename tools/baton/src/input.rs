@@ -149,17 +149,16 @@ pub enum Moment {
 
 /// A date is in UTC, unless it ends with an offset.
 pub fn moment(text: &str) -> anyhow::Result<Moment> {
+    const FORMS: &str = "write a time such as 2h, 2027-01-09 or 2027-01-09T18:30:00Z";
     let text = text.trim();
+    ensure!(text.starts_with(|it: char| it.is_ascii_digit()), FORMS);
     if text.as_bytes().get(4) != Some(&b'-') {
         return Ok(Moment::Ago(time(text.trim_end_matches("ago").trim_end(), VALIDITY_MAX)?));
     }
     let zoned = chrono::DateTime::parse_from_rfc3339(text).ok().map(SystemTime::from);
     let in_full = ["", ":00", " 00:00:00"].map(|rest| format!("{text}{rest}"));
     let plain = in_full.iter().find_map(|it| humantime::parse_rfc3339_weak(it).ok());
-    zoned
-        .or(plain)
-        .map(Moment::At)
-        .context("write a time such as 2h, 2027-01-09 or 2027-01-09T18:30:00Z")
+    zoned.or(plain).map(Moment::At).context(FORMS)
 }
 
 pub fn limit_of_requests(text: &str) -> anyhow::Result<Limit> {

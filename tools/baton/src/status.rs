@@ -41,7 +41,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let has_losses = losses::are_among(&status.problems);
     let losses = if has_losses { losses::recorded(&dialer).await } else { Vec::new() };
     losses::put_paths_in(&mut status.problems, &losses);
-    args.output.print(&Report { status: &status, keepers: &keepers, losses: &losses }, || {
+    let mut report =
+        serde_json::to_value(Report { status: &status, keepers: &keepers, losses: &losses })?;
+    if !any_is_up(&status) {
+        report["level"] = serde_json::Value::Null;
+    }
+    args.output.print(&report, || {
         let heading = [
             "SERVER",
             "ADDRESS",
@@ -175,7 +180,17 @@ fn space(status: &Status) -> String {
     lines.collect()
 }
 
+/// Only a server that is up tells the level.
+fn any_is_up(status: &Status) -> bool {
+    status.servers.iter().any(|server| server.up)
+}
+
 fn level(status: &Status) -> String {
+    if !any_is_up(status) {
+        return "No server answers at its listed address. This machine must resolve and reach \
+                those, or the servers need --advertise.\n"
+            .into();
+    }
     let up = status.servers.iter().filter(|server| server.up);
     match up
         .map(|server| server.build.newest_level.without_keepers())

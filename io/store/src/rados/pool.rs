@@ -63,7 +63,10 @@ impl Pool {
             Self::configure(url).map_err(|why| OpenError::new(format!("{url}: {why}")))?;
         // SAFETY: the handle has been made and configured.
         check(unsafe { (pool.api.connect)(pool.cluster) }).map_err(|error| {
-            let why = format!("cannot reach Ceph ({error}): check that `ceph status` works here");
+            let why = format!(
+                "cannot reach Ceph ({error}): check that `ceph status` works here for this user, \
+                 with the same CEPH_ID, and that this user can read its keyring"
+            );
             explain(why, error)
         })?;
         pool.open(&url.pool).map_err(|error| {
