@@ -30,3 +30,19 @@ The descriptor is opened anew twice a second. Otherwise it would keep a mount al
 
 **What is left.** A loss that the mount learns of during the unmount, or up to half a second before, and the unmount of a bind mount. To be busy while anything is buffered would cover the first, but would fail a healthy `cp` and `umount`.
 `umount_succeeds_before_the_mount_knows_of_its_loss` is expected to fail. The other cases of `mounts/unmounts.py` show that the mount lets go.
+
+## Remounts and read-only mounts (W2174, W2175)
+A first deployment from the manual met mounts that stayed busy. Reading the code for those showed the opposite fault. Linux syncs for every remount, and throws the answer away. The mount counted that as a report,
+so `mount -o remount,noexec` and then a bare unmount succeeded after a loss (W2174). The rule is that only a call which tells its caller counts, so `mount` and `fsconfig` are now left out, as `sync` was.
+We did not turn that into a list of the calls that do count. The mount cannot see every caller, and the helper's `syncfs` must always free it. Before the kernel sends its own request for a sync, a remount still counts, by our reading.
+
+`syncfs` on a read-only file system returns 0 before Linux asks anybody (W2175). A mount that is remounted read-only after its own loss therefore vouches for it. `mount -i` passes every helper over, so we cannot refuse that remount for good.
+
+## Mounts that stay busy (P2170 to P2172)
+All three give an honest error, and each has a case that is expected to fail.
+
+- **P2170.** util-linux 2.38 takes a mount's type from `statfs`, which says `fuse`, unless the mount has an entry in `utab`, `statfs` fails, or it is given `-c`. So it looks for `umount.fuse`. A helper of that name would run for every FUSE file system of the machine. Writing `utab` ourselves would mean keeping a private file of libmount's right through deaths and replacements. We did neither.
+- **P2171.** No `syncfs` reaches a read-only mount, so nothing reports its loss. We could let such a mount go, but then its unmount would succeed after a loss. The fix of W2174 adds the mounts that were remounted read-only, which used to be freed by that bug. A mount hears of an acknowledgement through another only when it next asks the servers.
+- **P2172.** A mount whose credential is revoked fails the `open` that `sync -f` begins with. Letting it go has the same fault, so its log now names `umount -l`.
+
+The same deployment met four refusals that misled (P2173): of an unknown mount option, of `SERVER:VOLUME`, of `-o remount,replace`, and of `baton losses` on a dead mount. Each now says what to do, as `mounts/refusals.py` checks.

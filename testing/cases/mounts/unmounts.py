@@ -1,9 +1,11 @@
 """Unmounts, mostly of a mount that has lost a write."""
 import contextlib, os, random, signal, subprocess
-from harness import BATON, MNT_DETACH, background, case, demote, get, libc, put, threads_of, timed
+from harness import BATON, MNT_DETACH, background, case, demote, error_of, get, libc, put, run, threads_of, timed
 from helpers.constants import SHORT_LEASE
 from helpers.processes import is_stopped, wait_until
-from mounts.mending import lose_appends
+from helpers.stores import mount, servers
+from mounts.options import install_the_package
+from mounts.mending import UMOUNT_HELPER, lose_appends
 
 PROMISE = "D26"
 LEASE = ("--servers", "1", "--write-lease", "6s")
@@ -11,6 +13,21 @@ LEASE = ("--servers", "1", "--write-lease", "6s")
 
 def unmounts(path):
     return wait_until(lambda: libc.umount2(path.encode(), 0) == 0)
+
+
+def wait_until_kept_busy(c, name, path):
+    """The mount holds a descriptor of its own top while it has a loss to tell of."""
+    def holds_its_top():
+        with contextlib.suppress(FileNotFoundError):
+            return path in [os.readlink(it.path) for it in os.scandir(f"/proc/{c.pid(name)}/fd")]
+
+    assert wait_until(holds_its_top)
+
+
+def lose_a_write(c):
+    """Through mount A."""
+    put(c.a + "/f", b""), lose_appends(c, "f")
+    wait_until_kept_busy(c, "mount-0", c.a)
 
 
 @case(*LEASE, bug="K40")
@@ -27,6 +44,55 @@ def detached_mount_with_a_loss_never_ends(c):
     assert libc.umount2(c.a.encode(), MNT_DETACH) == 0
     if not wait_until(lambda: not c.is_running("mount-0"), 120):
         return "a mount with a loss was detached, and its process did not end"
+
+
+@case(*LEASE, bug="W2174")
+def umount_succeeds_after_a_loss_and_a_remount(c):
+    """Linux syncs for a remount, and throws the answer away."""
+    lose_a_write(c)
+    assert run("mount", "--internal-only", "-o", "remount,noexec", c.a) == 0
+    if wait_until(lambda: libc.umount2(c.a.encode(), 0) == 0, 2):
+        return "a mount had lost a write and told nobody, and after a remount it could be unmounted"
+    assert run("sh", UMOUNT_HELPER, c.a) == 5
+
+
+@case(*LEASE, bug="W2175", fails="always")
+def syncfs_succeeds_after_a_loss_once_the_mount_is_read_only(c):
+    lose_a_write(c)
+    assert run("mount", "--internal-only", "-o", "remount,ro", c.a) == 0
+    if run("sync", "-f", c.a) == 0:
+        return "syncfs succeeded on a mount that had lost a write, and was then made read-only"
+
+
+@case(*LEASE, small="1G", bug="P2170", fails="always")
+def plain_umount_passes_the_helper_over(c):
+    install_the_package(c), lose_a_write(c)
+    if (status := run("umount", c.a)) != 5:
+        assert status and run("umount", "--no-canonicalize", c.a) == 5
+        return f"with the package, `umount` of a mount that had lost a write gave {status}"
+
+
+@case(*LEASE, bug="P2171", fails="always")
+def read_only_mount_stays_busy_after_a_loss(c):
+    lose_a_write(c)
+    assert run("mount", "--internal-only", "-o", "remount,ro", c.a) == 0
+    wait_until_kept_busy(c, "mount-0", c.a)
+    if (status := run("sh", UMOUNT_HELPER, c.a)) != 5:
+        assert status and c.baton("losses", c.a, "--acknowledge") == 0 and unmounts(c.a)
+        return f"the helper of `umount` gave {status} for a read-only mount with a loss"
+
+
+@case(*LEASE, "--mounts", "0", "--tls", bug="P2172", fails="always")
+def revoked_mount_stays_busy_after_a_loss(c):
+    os.makedirs(c.dir + "/mnt", exist_ok=True)
+    assert c.baton("credential", "issue", c.dir, "farm", "--role", "read-write", "--output", pem := c.dir + "/farm.pem") == 0
+    assert mount(c, "0", servers(c)[0], "--credential", pem) and mount(c, "1", servers(c)[0], "--credential", pem)
+    lose_a_write(c)
+    assert c.baton("credential", "revoke", c.dir, "farm") == 0
+    assert wait_until(lambda: c.times_logged("mount-0", "has been revoked") and error_of(os.listdir, c.a))
+    if (status := run("sh", UMOUNT_HELPER, c.a)) != 5:
+        assert status and run("umount", "-l", c.a) == 0 and wait_until(lambda: not c.is_running("mount-0"))
+        return f"the helper of `umount` gave {status} for a mount that had lost a write, and then its credential"
 
 
 @case(*SHORT_LEASE, bug="K40", fails="always")
@@ -55,11 +121,11 @@ def lease_outlives_an_unmount(c):
     address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
     core = min(os.sched_getaffinity(0))
     for n in range(30):
-        mount = subprocess.Popen([BATON, "mount", address, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        process = subprocess.Popen([BATON, "mount", address, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         assert wait_until(lambda: os.path.exists(path + "/f"))
-        for thread in threads_of(mount.pid):
+        for thread in threads_of(process.pid):
             with contextlib.suppress(ProcessLookupError):
                 demote(thread, core) if random.getrandbits(1) else os.sched_setaffinity(thread, [core])
-        assert os.stat(path + "/f") and unmounts(path) and mount.wait() == 0
+        assert os.stat(path + "/f") and unmounts(path) and process.wait() == 0
         if (waited := timed(os.chmod, c.a + "/f", 0o600 + n)) > 10:
             return f"a chmod waited {waited:.0f} s for a mount that had been unmounted"

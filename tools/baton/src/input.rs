@@ -51,6 +51,15 @@ pub fn host_to_listen_at<const PORT: u16>(text: &str) -> anyhow::Result<String> 
 pub fn source(text: &str) -> anyhow::Result<(Vec<String>, Option<Name>)> {
     let parts = text.split_once(":/").filter(|_| !text.contains("://"));
     let (list, path) = parts.unwrap_or((text, ""));
+    if parts.is_none()
+        && let Some((servers, name)) = text.rsplit_once(':')
+        && name.starts_with(char::is_alphabetic)
+        && addresses(list).is_err()
+        && addresses(servers).is_ok()
+        && volume(name).is_ok()
+    {
+        anyhow::bail!("`{name}` is not a port; to mount a volume, write {servers}:/{name}");
+    }
     let volume = (!path.is_empty()).then(|| volume(path)).transpose().with_context(|| {
         format!("only a volume can be mounted by itself, so use `mount --bind` for /{path}")
     });

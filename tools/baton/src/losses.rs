@@ -135,8 +135,20 @@ pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()>
             let followed = timeout(PATHS_PATIENCE, tokio::fs::canonicalize(path)).await;
             report(followed.ok().and_then(Result::ok).ok_or(error)?, acknowledge, &output).await
         }
+        Err(error) if error.is::<NoAnswer>() && lies_in_a_dead_mount(&path).await => {
+            anyhow::bail!(
+                "the mount is dead, since its process has ended; mount again, and then ask"
+            )
+        }
         outcome => outcome,
     }
+}
+
+/// One that is frozen holds the question up, and is not dead.
+async fn lies_in_a_dead_mount(path: &Path) -> bool {
+    let Ok(Some(Landing { mount, .. })) = Landing::of(path) else { return false };
+    let look = tokio::task::spawn_blocking(move || baton_fuse::is_dead(mount.point()));
+    matches!(timeout(QUESTION_PATIENCE, look).await, Ok(Ok(true)))
 }
 
 async fn report(path: PathBuf, acknowledge: bool, output: &Output) -> anyhow::Result<()> {

@@ -58,10 +58,13 @@ impl UntoldLosses {
         self.changed.notify_one();
     }
 
-    /// `sync` sends the same request, and tells nobody.
+    /// `sync` and a remount send the same request, and tell nobody.
     pub async fn sync_has_failed(&self, client: &Client, caller: Caller) {
+        let silent = [libc::SYS_sync, libc::SYS_mount, libc::SYS_fsconfig];
         if let Some(loss) = client.last_loss()
-            && caller::system_call(caller.thread).await.is_none_or(|it| it.number != libc::SYS_sync)
+            && caller::system_call(caller.thread)
+                .await
+                .is_none_or(|it| !silent.contains(&it.number))
         {
             self.told.fetch_max(loss, Relaxed);
             self.look_again();

@@ -1,8 +1,11 @@
 //! fstab's way of writing options. Each is the flag of the same name, so that one parser checks
-//! both and a mistyped option gets the same refusal.
+//! both.
 
 use std::ffi::OsString;
 use std::path::Path;
+
+use clap::Parser;
+use clap::error::{ContextKind, ErrorKind};
 
 /// What mount(8) runs: the first for a type in fstab, and the second for the type that Linux shows.
 const HELPERS: [&str; 2] = ["mount.baton", "mount.fuseblk.baton"];
@@ -62,6 +65,23 @@ pub fn spell_out(given: Vec<OsString>) -> Vec<OsString> {
         );
     }
     spelled
+}
+
+/// The parser would speak of a flag that nobody has typed.
+pub fn refusal_of_unknown(given: &[OsString], spelled: &[OsString]) -> Option<clap::Error> {
+    let error = (given != spelled).then(|| crate::Command::try_parse_from(spelled))?.err()?;
+    let flag = error.get(ContextKind::InvalidArg)?.to_string();
+    let is_typed = given.iter().any(|it| it.to_string_lossy().split('=').next() == Some(&flag));
+    if error.kind() != ErrorKind::UnknownArgument || is_typed {
+        return None;
+    }
+    let option = |flag: &str| flag.trim_start_matches('-').replace('-', "_");
+    let advice = match error.get(ContextKind::SuggestedArg) {
+        Some(similar) => format!("did you mean `{}` ('{similar}')?", option(&similar.to_string())),
+        None => "`baton mount --help` lists them all".into(),
+    };
+    let text = format!("the mount option `{}` is unknown; {advice}\n", option(&flag));
+    Some(clap::Error::raw(ErrorKind::UnknownArgument, text))
 }
 
 fn add(flags: &mut Vec<OsString>, option: &str) {

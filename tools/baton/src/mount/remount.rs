@@ -27,6 +27,10 @@ pub fn run(mountpoint: &Path, list: &str) -> anyhow::Result<()> {
         let mount = mounts::working_at(mountpoint);
         mount.with_context(|| format!("batonfs is not mounted on {}", mountpoint.display()))
     };
+    ensure!(
+        !list.split(',').any(|it| it == "replace"),
+        "a remount cannot replace the mount's process; use `mount -o replace`, without `remount`"
+    );
     let before = find()?;
     let mut options = Vec::from_iter(list.split(',').filter(|it| !is_ignored(it)));
     // mount(8) repeats the options in fstab. If the mount has just those, they ask for no change.
