@@ -52,3 +52,58 @@ Another mount had just lengthened the file from 3,000 bytes to 12,100 and synced
 
 By our reading, the mount had learned the new size from a fault of its mapping and not from a `CatchUp`, so it had not passed the inode's lock. It keeps the sizes that the kernel may believe as spans, and 6,000 lay in one. So it took the write for a possible append, which it refuses.
 64 tries without faults did not show it, nor did six with the mount frozen meanwhile. It stays open. The error is honest, and the black box does not concede it.
+
+## Two failures that stay
+Both came at a load of about 280. We added no concession for either.
+
+**W1302 without `abort-mount`.** In seed 40893 a file that the mount had only read, through a descriptor that could write, gave `SIGBUS` after a plain kill until the acknowledgement. The check had waited for the watchdog.
+We take it that the watchdog got too little of the processors for its two seconds. No log says so. The reports' check met the same symptom in seed 41009, where an `umount -f` follows the kill at once.
+
+**The symptom of S3, on a mount that was not frozen.** In 40893 again, `fchmod` gave a file's new owner `EPERM` just after another mount's `chown` had returned. That is a wrong answer.
+The `chown` had taken 2.07 s, while two keepers were away, and returned as a takeover ended. A shard forgets a watcher after a read lease, which is 2 s, and does not log its watchers. Either could have left that mount without its `CatchUp`. It is not traced.
+
+## Every run of a round
+Build A is a release build of `78ff799d`. B is a debug build of some commits later, with the fix of W2120. **Neither is the last build.** The six cores were shared with compilers, and the machine's load was from 100 to 290.
+The first two runs are from before the mends of P1980. The reports' check is a copy that starts keepers and knows the records of losses.
+
+| Round | Seed | Build | Operations | Faults | Result |
+|---|---|---|---|---|---|
+| `edges` | 35198 | A | 142,886 | 18 | **Failed:** D17 no failure |
+| `edges-options` | 35199 | A | 106,310 | 22 | **Failed:** D17 no failure |
+| `rivals` | 40188 | A | 77,678 | 17 | Kept. It conceded W9 7 times |
+| `defaults` | 40193 | A | 144,590 | 15 | Kept. It conceded W9 10 times |
+| `locks` | 40197 | A | 15,823 | 13 | Kept |
+| The reports' check, `kill-mount` alone | 41001 | A | 76,324 | 17 | Kept |
+| `stripes` | 40393 | A | 195,918 | 24 | Kept. It conceded W9 11 times |
+| `neglect` | 40186 | A | 60,614 | 18 | Kept |
+| `inheritance` | 40401 | A | 97,671 | 15 | Kept |
+| The reports' check | 41002 | A | 109,395 | 17 | Kept |
+| The reports' check | 41003 | A | 139,667 | 21 | Kept |
+| `outages` | 40187 | A | 39,072 | 15 | Kept |
+| `options` | 40195 | A | 182,247 | 23 | Kept. It conceded W9 8 times |
+| `defaults-farm` | 40194 | A | 196,362 | 16 | Kept. It conceded W9 7 times |
+| `options-farm` | 40196 | A | 161,935 | 19 | Kept. It conceded W9 2 times |
+| `rivals-options` | 40189 | A | 77,377 | 14 | **Failed:** D4 names. It conceded W9 5 times |
+| `without-keepers` | 40185 | A | 143,925 | 16 | Kept. It conceded W9 4 times |
+| `edges` | 40598 | A | 127,600 | 21 | Kept |
+| `edges-options` | 40599 | A | 153,850 | 21 | Kept |
+| The reports' check | 41004 | A | 113,046 | 20 | Kept |
+| The reports' check | 41005 | A | 108,274 | 18 | Kept |
+| `edges` | 35198 | A | 138,515 | 19 | Kept |
+| `edges-options` | 35199 | A | 121,402 | 22 | Kept |
+| `rivals-options` | 40189 | B | 69,581 | 14 | Kept. It conceded W9 7 times |
+| `rivals-options` | 40689 | B | 35,174 | 10 | Kept. It conceded W9 3 times |
+| `stripes` | 40693 | B | 133,308 | 20 | Kept. It conceded W9 3 times |
+| The reports' check | 41006 | B | 97,290 | 20 | **Failed:** D no failure |
+| `rivals` | 40688 | B | 104,273 | 18 | Kept. It conceded W9 4 times |
+| The reports' check | 41007 | B | 100,092 | 20 | Kept |
+| `edges` | 40798 | B | 112,622 | 23 | Kept |
+| `locks` | 40797 | B | 15,728 | 19 | Kept |
+| The reports' check | 41008 | B | 107,860 | 19 | Kept |
+| The reports' check | 41009 | B | 75,109 | 22 | **Failed:** D no failure |
+| `defaults` | 40893 | B | 150,808 | 19 | **Failed:** D17 no failure; D44 owners. It conceded W9 7 times |
+| `inheritance` | 40801 | B | 83,529 | 15 | Kept |
+| `edges-options` | 40899 | B | 77,759 | 16 | Kept |
+| The reports' check | 41010 | B | 98,865 | 16 | Kept |
+| The reports' check | 41011 | B | 122,496 | 18 | Kept |
+| `defaults` | 40993 | B | 161,920 | 19 | Kept. It conceded W9 6 times |
