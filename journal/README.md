@@ -57,6 +57,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Copies](copies.md) | `clone` and `cp` without the bytes, and why no block is shared |
 | [Mirrors](mirrors.md) | Finding what has changed between two snapshots, and a copy that stands alone |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
+| [The client's layers](client-layers.md) | How its circles of imports ended, and why the mount did not shrink |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 
 ## The edges
@@ -176,12 +177,17 @@ An entry tells what was so when it was written, and older entries use older name
 | [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
 | [The tests at level 18, reviewed](review-of-tests-at-level-18.md) | A verdict on each changed test, and five finds by reading |
 | [The checks at level 18](checks-at-level-18.md) | Their results, and the unsteady tests |
+| [The last checks](last-checks.md) | Every round of `baton-check`, and the cause of each failure |
+| [The last runs of the black box](last-runs-of-the-black-box.md) | Every round, four gaps in its judge, and the failures that stay |
+| [Cases that decide](cases-that-decide.md) | Labels by promise, and cases that always fail or always pass |
+| [The audit of the promises](audit-of-the-promises.md) | How their list came about, and which were withdrawn |
 | [The tests with keepers, reviewed](review-of-tests-with-keepers.md) | A verdict on each test that changed when keepers became the default |
 | [The checks with keepers](checks-with-keepers.md) | Four unsteady tests, and what the black box still condemns |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
 | [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |
+| [A manual by task](manual-by-task.md) | Generated references, and what a first deployment found |
 | [A shorter manual](shorter-manual.md) | Where 20,000 words went |
 | [Slow starts](slow-starts.md) | Where the time of a start under emulation went |
 | [The changes up to format 12](changes-up-to-format-12.md) | What was mended, one bug at a time |

@@ -106,3 +106,11 @@ The search began at the old path and at the directories that were known to have 
 
 The rule is that **a search shows absence only if no directory has left its reach meanwhile.** The reader now also searches the directories that were renamed during the search, until there are no new ones.
 After 16 repeats it shows the event without a path, as it does beyond a million names. To search the whole tree again would have been simpler, but would seldom end in a busy volume.
+
+## Beside a server that does not know a lapsed grant (L2190)
+
+W1942's fix logs a lapsed grant as one of no bytes. An independent review staged what a server of `78ff799d` does when it inherits that: it answers the writer's next mark with `Invalid`, where ours says `PastGrant`.
+A mount took `Invalid` to mean that the level has no marks, and lent pages of all its files unmarked for a write lease. Killed then, it lost stores with no record, in 3 of 3 runs. Neither build did that alone.
+
+The rule is that pages go unmarked only at a level without marks. Such a level never calls a mark of pages alone invalid, and a level never falls. So a mount now takes `Invalid` for a lapse if the mark has no bytes, or if any mark of its session has been logged.
+That leaves mounts of the earlier builds, and one whose first mark ever is of bytes and meets such a server. To take W1942's fix back would have kept a wrong answer for everybody, to spare a mix of builds of which none was released.

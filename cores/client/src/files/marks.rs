@@ -104,8 +104,16 @@ impl File {
         for_pages: bool,
         answer: Answered,
     ) {
-        if matches!(answer, Err(Error::Refused(baton_protocol::Error::PastGrant))) {
-            // It has lapsed, and whoever needs it asks anew.
+        let has_lapsed = match answer {
+            Err(Error::Refused(baton_protocol::Error::PastGrant)) => true,
+            // A level without marks says this too, but only of bytes. To mistake one would hide lost stores.
+            Err(Error::Refused(baton_protocol::Error::Invalid)) => {
+                !mark.is_blank() && (session.has_been_marked || mark.bytes.is_empty())
+            }
+            _ => false,
+        };
+        if has_lapsed {
+            // Whoever needs the grant asks anew.
             self.released(session, baton_protocol::Release::Buffer);
             self.hold.iter_mut().for_each(|it| it.grant = Some(baton_protocol::Grant::LAPSED));
             return;
@@ -121,6 +129,7 @@ impl File {
             Ok(Outcome::Marked) => {
                 (self.marking.logged, self.marking.may_lack_bytes) = (Some(mark), false);
                 self.marking.has_recorded_pages = false;
+                session.has_been_marked = true;
             }
             Ok(_) | Err(Error::Refused(baton_protocol::Error::Invalid)) => {
                 session.unmarked_until = session.turn.now + session.config.leases.write;

@@ -5,6 +5,7 @@ mod guesses;
 mod habits;
 mod leases;
 mod loans;
+mod marks;
 mod moves;
 mod requests;
 mod story;
