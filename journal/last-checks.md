@@ -23,7 +23,7 @@ The rounds had the script's arguments, and ran two at a time on twelve cores of 
 | `directory-combined-1` | A, 41111: **failed** (the judge, of a copy in a refusal) | D, 42211: kept |
 | `directory-combined-2` | C, 41112: kept | |
 | `directory-defaults-0` | A, 41190: **failed** (9 late calls, on the busy disk) | D, 42290: kept |
-| `directory-defaults-1` | B, 41191: **failed** (the recorder, of io_uring) | Not run |
+| `directory-defaults-1` | B, 41191: **failed** (the recorder, of io_uring) | D, 42291: kept |
 | `directory-defaults-2` | A, 41192: kept | |
 | `directory-extremes-0` | B, 41150: kept | |
 | `directory-extremes-1` | B, 41151: **failed** (the recorder, of io_uring) | D, 42251: kept |
@@ -35,7 +35,7 @@ The rounds had the script's arguments, and ran two at a time on twelve cores of 
 | `directory-snapshots-1` | C, 41125: **failed** (H2101) | D, 42225: kept |
 | `directory-snapshots-2` | A, 41126: kept | |
 | `directory-snapshots-3` | C, 41127: **failed** (the check, of drafts) | D, 42227: kept |
-| `directory-snapshots-4` | C, 41128: **failed** (the check, of drafts) | Not run |
+| `directory-snapshots-4` | C, 41128: **failed** (the check, of drafts) | D, 42228: kept |
 | `directory-takeovers-0` | B, 41120: kept | |
 | `directory-takeovers-1` | C, 41121: kept | |
 | `directory-takeovers-2` | C, 41122: kept | |
@@ -54,7 +54,7 @@ The rounds had the script's arguments, and ran two at a time on twelve cores of 
 - [H2100](bugs/H2100-long-pauses-of-a-replacement.md): a replacement parked all calls of its mount for 5 s at a time. It is mended, but for H2102.
 - [H2101](bugs/H2101-chown-waits-twice.md): a `chown` waited two read leases for one silent mount. It is mended.
 - **H2103 is open.** All connections were reset three times in 3.2 s, while a dead mount still had its holds. Then 33 calls were late, by about 1.4 s, and most ended just over a read lease after the last reset. By our reading each reset gives the dead mount a new read lease in which to be heard. The check notes the three resets as one fault, and the promise might count three. We had no time to prove that, so the judge is unchanged.
-- **H2104 is open.** `umount` of the mount in a pid namespace found it busy 61 times in 24 s. Its programs had just been killed, while they waited for the leases of mounts that a power cut had ended. It is not traced.
+- **H2104 is open.** `umount` of the mount in a pid namespace found it busy 61 times in 24 s. Its programs had just been killed, while they waited for the leases of mounts that a power cut had ended. It came once more in three short runs of power cuts and unmounts (seed 42302, with two mounts). We guess that a killed program was still waiting: the check cannot wait for the orphans of a pid namespace. We caught none in the act, so the fault may lie in the check or in the product.
 
 ## What was wrong in the check
 | Symptom | Cause | Now |
