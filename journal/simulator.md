@@ -132,3 +132,19 @@ We ran 25,000 in all modes, of the 200,000 that we aimed for: 14,000 on becbc95f
 | 60013562 (`--snapshots`) | The last write-back of a large directory was still running when the audit's second was over |
 | 60013782 (`--snapshots`) | A volume was charged 280 bytes more than its names held, and reported just that much as removed. We take it for a removed file that was not yet freed |
 | 60017734 (`--gateways`) | **A size went backward, as in W221.** On a full store, a writer read its own buffered append, and was then cut off. After a read lease another client's `stat` gave the old size |
+
+## Encoded messages, and a slice of the campaign at level 18
+Messages used to pass between simulated processes as values, so a field that is never encoded survived a move. Now every message between clients, shards, servers and keepers is encoded and decoded, and so is what a mount hands over. Requests to gateways and to the store still pass as values.
+That changed the outcome of no story. The campaign has also gained `--events` and `--no-keepers`.
+
+The machine was too busy for the whole campaign, so these are slices. Each has new seeds, and goes through up to 18 modes in turn.
+
+| The build | Seeds | Failed |
+|---|--:|---|
+| `78ff799d`, in nine modes | 4,500 | None |
+| With encoded messages, a stricter judge of events, and the fix of W1942 | 4,500 | None |
+| With that of L2060 | 7,500 | None |
+| With that of H2101 | 1,400 | One: [W2061](events.md#a-search-that-a-rename-overtakes-w2061), which `78ff799d` has too |
+| With that of W2061 | 2,000, and 900 more of `--events` | None |
+
+The last ran before the fix of L2190. No seed had a late call, but that is 3% of one campaign, so U23 stays listed. The long stories of scale were not run.
