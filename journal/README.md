@@ -176,6 +176,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Release 0.2.1, checked](check-of-the-round.md) | Every run, and what it found |
 | [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
 | [The tests at level 18, reviewed](review-of-tests-at-level-18.md) | A verdict on each changed test, and five finds by reading |
+| [The last tests, reviewed](review-of-the-last-tests.md) | A verdict on each changed test, and a loss beside an earlier build |
 | [The checks at level 18](checks-at-level-18.md) | Their results, and the unsteady tests |
 | [The last checks](last-checks.md) | Every round of `baton-check`, and the cause of each failure |
 | [The last runs of the black box](last-runs-of-the-black-box.md) | Every round, four gaps in its judge, and the failures that stay |
