@@ -112,5 +112,6 @@ After 16 repeats it shows the event without a path, as it does beyond a million 
 W1942's fix logs a lapsed grant as one of no bytes. An independent review staged what a server of `78ff799d` does when it inherits that: it answers the writer's next mark with `Invalid`, where ours says `PastGrant`.
 A mount took `Invalid` to mean that the level has no marks, and lent pages of all its files unmarked for a write lease. Killed then, it lost stores with no record, in 3 of 3 runs. Neither build did that alone.
 
-The rule is that pages go unmarked only at a level without marks. Such a level never calls a mark of pages alone invalid, and a level never falls. So a mount now takes `Invalid` for a lapse if the mark has no bytes, or if any mark of its session has been logged.
+The rule is that pages go unmarked only at a level without marks, and a level never falls. So a mount now takes `Invalid` for a lapse if any mark of its session has been logged. Otherwise it gives a mark of pages one more try, after a new grant.
+Our first form tried those without end, since we believed that no level calls them invalid. The same review found that a server of 0.2.1 does so below level 14, where a mapping would then have hung.
 That leaves mounts of the earlier builds, and one whose first mark ever is of bytes and meets such a server. To take W1942's fix back would have kept a wrong answer for everybody, to spare a mix of builds of which none was released.

@@ -106,9 +106,12 @@ impl File {
     ) {
         let has_lapsed = match answer {
             Err(Error::Refused(baton_protocol::Error::PastGrant)) => true,
-            // A level without marks says this too, but only of bytes. To mistake one would hide lost stores.
-            Err(Error::Refused(baton_protocol::Error::Invalid)) => {
-                !mark.is_blank() && (session.has_been_marked || mark.bytes.is_empty())
+            // A level without marks says this too. To take a lapse for that would hide lost stores, so
+            // pages get a second try.
+            Err(Error::Refused(baton_protocol::Error::Invalid)) if !mark.is_blank() => {
+                session.has_been_marked
+                    || mark.bytes.is_empty()
+                        && !std::mem::replace(&mut self.marking.has_retried, true)
             }
             _ => false,
         };

@@ -30,6 +30,8 @@ pub(crate) struct Marking {
     /// The last hold has ended with pages lent, so its record covers whatever was stored into them.
     pub has_recorded_pages: bool,
     pub exact_marks: u8,
+    /// A mark of pages has been called invalid, and asked for again.
+    pub has_retried: bool,
     /// A mark for pages has been refused, so until then only a new fetch asks for one.
     pub pages_refused_until: Tick,
 }
