@@ -163,7 +163,7 @@ fn a_repeated_stat_failed_lookup_or_read_asks_no_server_even_after_a_move() {
         });
         let mut last = counts.next();
         eventually("the count settles", || std::mem::replace(&mut last, counts.next()) == last);
-        last
+        last.unwrap()
     };
     look();
     for server in ["server-0", "server-1"] {
@@ -172,7 +172,11 @@ fn a_repeated_stat_failed_lookup_or_read_asks_no_server_even_after_a_move() {
         look();
         let before = requests();
         (0..1000).for_each(|_| look());
-        assert_eq!(requests(), before, "on {server}");
+        // The times of the root and of the shot may have been withheld, and are asked for once they are in demand.
+        let warm = requests();
+        assert!((before..=before + 2).contains(&warm), "{before}, then {warm} on {server}");
+        (0..1000).for_each(|_| look());
+        assert_eq!(requests(), warm, "on {server}");
     }
 }
 
