@@ -173,6 +173,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The fast path, measured](figures-of-the-fast-path.md) | Every run beside the peers, and each miss |
 | [Release 0.2.0, checked](check-of-the-release.md) | Snapshots and imports under faults, and the changed tests |
 | [Release 0.2.0, measured](figures-of-the-release.md) | Crowds, and a night in a volume |
+| [The manual's figures](figures-of-the-manual.md) | Every run behind them, and a comparison that a busy host spoiled |
 | [Release 0.2.1, checked](check-of-the-round.md) | Every run, and what it found |
 | [The known losses, ended by rules](ending-the-known-losses.md) | What was checked on the way to 0.3.0, what failed, and what is left |
 | [The tests at level 18, reviewed](review-of-tests-at-level-18.md) | A verdict on each changed test, and five finds by reading |
