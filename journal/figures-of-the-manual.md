@@ -68,8 +68,9 @@ The baseline's median task is as quick as today's. Its second run, and the secon
 
 `scripts/bench-overload` ran once. Offered 1,296, 2,593 and 5,186 tasks a second, it finished 1,294, 2,051 and 1,079, with 19,632, 35,852 and 37,323 requests a second and a p99 of 0.2, 1.6 and 16.6 s. There was no takeover.
 
-**Three things are worse than the manual said, and we traced none.**
-- A cold task's software takes 8.4 requests for 3.5.
+**Four things are worse than the manual said, and we traced none.**
+- A cold task's software takes 8.4 requests for 3.5. We suspected [the smaller credit](guesses-in-a-crowd.md#what-the-rest-is-made-of-h1743), but `78ff799d` lacks it and took 8.48, 8.46 and 8.44, in turn with 8.42, 8.41 and 8.44 on a third machine. Its p99 was 262, 101 and 101 ms, against 111, 100 and 86.
+- A writer among 10,000 readers waited 80 ms longer than the old range, in two runs of three.
 - A warm night's p99 is half as long again. The older build answered changes of names ahead of the store.
 - Faults cost up to 1.3 s more. The older runs had no TLS, and their clients shared dialers.
 
