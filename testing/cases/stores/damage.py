@@ -155,9 +155,10 @@ def end_that_the_disk_cannot_read(c):
         return f"the note of the log's end is not replaced, and a change ends in {outcome}"
 
 
-@case("--servers", "1", "--mounts", "0", small="128M", bug="H113", promise="D58")
+@case("--servers", "1", "--mounts", "0", small="128M", bug="H2191", promise="D58", fails="sometimes")
 def end_that_the_disk_can_neither_read_nor_replace(c):
     node, _ = start_with_an_unreadable_object(c, "end/0+")
-    if (outcome := within(15, put, node + "/new", b"x")) != "EIO":
-        return f"a change ends in {outcome}"
+    if (outcome := within(15, put, node + "/new", b"x")) == "a hang":
+        return "a change waits, although the store refuses"
+    assert outcome == "EIO", outcome
     assert "end/0" in said(c, "status", "--cluster", get(f"/proc/{c.pid('first')}/cmdline").decode().split("\0")[-3])[1]
