@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """check.py BATON DIRECTORY SEED [OPTION OF `baton up`...]
 
-Start a cluster in DIRECTORY, record its clients under load and faults, and judge the record. It takes under six minutes.
+Start a cluster in DIRECTORY, record its clients under load and faults, and judge the record. It takes about six minutes.
 Run it as root in mount and network namespaces of its own, since it cuts a mount off with nft.
 """
 import json, os, random, shutil, signal, subprocess, sys, threading, time
