@@ -179,6 +179,8 @@ An entry tells what was so when it was written, and older entries use older name
 | [The tests at level 18, reviewed](review-of-tests-at-level-18.md) | A verdict on each changed test, and five finds by reading |
 | [The last tests, reviewed](review-of-the-last-tests.md) | A verdict on each changed test, and a loss beside an earlier build |
 | [The checks at level 18](checks-at-level-18.md) | Their results, and the unsteady tests |
+| [The state at the end](state-at-the-end.md) | What has been checked of 0.3.0 since its last change, and what is left |
+| [The last independent check](last-independent-check.md) | The promises listed anew, and two records judged against them |
 | [The last checks](last-checks.md) | Every round of `baton-check`, and the cause of each failure |
 | [The last runs of the black box](last-runs-of-the-black-box.md) | Every round, four gaps in its judge, and the failures that stay |
 | [Cases that decide](cases-that-decide.md) | Labels by promise, and cases that always fail or always pass |

@@ -113,3 +113,6 @@ Under the full load nearly every death leaves some file that may be incomplete, 
 ## What was run
 On a busy machine, with a build of `6efd547d`: the experiment above, and three times each the cases of L2140, U14, K40, P1962 and W483, and the new one of W301. All ended as they should on that build.
 That build lacks the fixes of W483, H1860, H2100, H2101, W2120 and all later ones, L2190's among them, so those were only read. Of the reports' black box, only the planted histories were run. The moves of code in the client and the mount were not read line by line.
+
+## Since this review
+The hang beside a server of 0.2.1 is mended in `7e5fc2d4`, with a story that fails without that. [The state at the end](state-at-the-end.md) has the three tests that changed later.
