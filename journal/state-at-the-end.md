@@ -5,7 +5,7 @@ The last change of the product is in `7e5fc2d4`. Later commits change three test
 ## The checks after that change
 | Check | Result |
 |---|---|
-| `make test` | See [the suite](#the-suite) |
+| `make test` | 3,018 of 3,018 at `91657518`, in 13 minutes after its build. [Two earlier runs](#the-suite) failed |
 | `scripts/check-promises`, seeds 491 and 492 | **Only 15 of its 45 rounds ran, and one failed.** All 8 of the black box passed, and 6 of 7 of `baton-check`, none of them on RADOS. `directory-last-0` had three late calls (H2192). The judges counted W9, U7 and H25 |
 | The reports' black box, in a copy that starts keepers and knows the records of losses; seeds 49011 to 49013 | All three passed: 326,290 operations and 44 faults. [That copy was reviewed](review-of-the-last-tests.md), and it strikes no keeper. On earlier builds and a busy machine it [passed 9 of 11](last-runs-of-the-black-box.md) |
 | The simulator | 150 new seeds in each of 16 modes passed. That is 2,400 of the campaign's 660,000, which would take over three quarters of an hour of 32 cores. About 20,800 ran on earlier builds, and found W2061 |
@@ -16,7 +16,7 @@ Every round of `check-promises` has run on some build of this release: [those of
 [A first deployment](manual-by-task.md#a-first-deployment) ran a night from the package of `581e7af6`, without systemd. Nobody ran `cargo install --git`, or the fuzzers' and kernels' long forms. Nothing ran on separate machines.
 
 ## The suite
-It has 3,018 tests, and takes a quarter of an hour after its build. **It has not passed three times running.** Its first two runs on a quiet machine had three failures, each in another test.
+It has 3,018 tests. **It has not passed three times running.** Its first two runs on a quiet machine had three failures, each in another test.
 
 | Test | On `78ff799d` | Cause | What we did |
 |---|---|---|---|
