@@ -10,9 +10,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{BlockId, Level};
 
 /// Raise with the first change to a message after a release. A connection uses the lower of its ends'.
-pub const WIRE_VERSION: u16 = 20;
+pub const WIRE_VERSION: u16 = 21;
 /// The oldest that this release still speaks.
-pub const OLDEST_WIRE_VERSION: u16 = 18;
+pub const OLDEST_WIRE_VERSION: u16 = 20;
 
 const SEAL: usize = 10;
 

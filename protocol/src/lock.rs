@@ -31,7 +31,7 @@ pub struct Lock {
 /// What an operator's eviction asks of every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Eviction {
-    /// Changes nothing. Wire 18 has it.
+    /// Changes nothing. It keeps its place on the wire.
     Survey,
     /// Breaks the session's link, and ends its holds but for their locks. The time tells one order
     /// from the next.

@@ -49,8 +49,8 @@
 //!     `Error::Expired` can also answer a flush that was made.
 //! 16. After an expiry, give up a hold that had locks only once every earlier change is answered, or the last
 //!     `Deadline` has passed. Take no other hold on that file before then.
-//! 17. From wire 20, link to every shard once a hold is unconfirmed for half a write lease, and heed [`ToClient::Owns`].
-//! 18. From wire 20, a silent mount's grant can [lapse](crate::Grant::LAPSED) while its mark is blank. A flush or a mark
+//! 17. Link to every shard once a hold is unconfirmed for half a write lease, and heed [`ToClient::Owns`].
+//! 18. A silent mount's grant can [lapse](crate::Grant::LAPSED) while its mark is blank. A flush or a mark
 //!     then gets `Error::PastGrant`. Only [`Op::Acquire`] with `to_keep`, or a mark of pages, keeps other writers out.
 
 use std::sync::Arc;
@@ -215,9 +215,9 @@ pub enum ToShard {
         dirs: Vec<Id>,
     },
     /// Ahead of a link's requests, from a mount, which [marks](Op::Mark) all that it buffers. Each right to
-    /// buffer then begins with a blank mark. From wire 19 on.
+    /// buffer then begins with a blank mark.
     Origin(crate::Origin),
-    /// It holds for the link's requests until the next. From wire 20 on.
+    /// It holds for the link's requests until the next.
     Author(crate::events::Author),
 }
 
@@ -408,13 +408,13 @@ pub enum ToClient {
         region: Region,
     },
     /// The last message of a shard that ends without having run. No request on this link has changed anything,
-    /// not even one that is still on its way. From wire 19.
+    /// not even one that is still on its way.
     NeverRan,
     /// So many clients are linked here that their renewals, and the revocations that those make urgent, would be most
-    /// of the shard's work. Let the lease lapse whenever nothing depends on it. From wire 20.
+    /// of the shard's work. Let the lease lapse whenever nothing depends on it.
     Crowded,
     /// The revocation that follows goes to thousands, so the shard will be slow for a while. That is no reason to test
-    /// the way to it. From wire 20.
+    /// the way to it.
     Busy,
 }
 
@@ -466,7 +466,7 @@ pub enum Fact {
         nearing: Nearing,
     },
     /// It comes with each `Inode` of a file that lacks writes which this machine has lost, or of which
-    /// another of its mounts has lent pages. No listing has such a file. From wire 19 on.
+    /// another of its mounts has lent pages. No listing has such a file.
     Incomplete {
         id: Id,
         machine: crate::Machine,

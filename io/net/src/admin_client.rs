@@ -241,9 +241,6 @@ impl AdminClient {
                 self.links.insert(owner, (sender, inbox));
             }
             let (sender, inbox) = self.links.get_mut(&owner).expect("just linked");
-            if shard.is_some() && sender.wire() < 20 {
-                return Err(baton_protocol::Error::Invalid.into());
-            }
             sender.send(&message);
             loop {
                 match timeout(RESEND, inbox.recv()).await {

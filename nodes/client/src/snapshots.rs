@@ -56,7 +56,7 @@ impl Client {
         }
     }
 
-    /// One request, which gets beyond the question's place. A server before wire 19 gives a `BadAnswer`.
+    /// One request, which gets beyond the question's place.
     pub async fn changes(&self, home: Id, era: Era, question: Question) -> Result<Changes> {
         let from = question.from;
         match self.read_past(home, era, PastRead::Changes(question)).await? {

@@ -1,6 +1,6 @@
 //! `baton accept-older`.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use baton_client::Error;
 use baton_protocol::{Error as Refusal, Id};
 use serde_json::json;
@@ -8,9 +8,6 @@ use serde_json::json;
 use crate::output::Output;
 use crate::target::Target;
 use crate::volume;
-
-/// The first version of the wire that has the request.
-const FIRST_WIRE: u16 = 19;
 
 /// Make do with an older copy of a directory's object, and give up the changes that it lacks
 ///
@@ -35,13 +32,6 @@ fn directory(key: &str) -> Result<Id> {
 
 pub async fn run(Args { dir, target, output }: Args) -> Result<()> {
     let dialer = target.connect().await?;
-    for server in dialer.status().await?.servers.iter().filter(|it| it.up) {
-        ensure!(
-            server.build.wire >= FIRST_WIRE,
-            "{} runs an older release; upgrade it first",
-            server.name
-        );
-    }
     let (client, key) = (volume::client_of(&dialer, true)?, baton_shard::head_key(dir));
     let accepted = client.accept_older_head(dir).await;
     client.shutdown().await?;

@@ -51,7 +51,6 @@ struct Calls {
     /// then announced, so that their bodies are not sent in vain.
     is_crowded: bool,
     writes: usize,
-    takes_copies: bool,
     /// Why the link has broken, once it has.
     failure: Option<String>,
 }
@@ -83,7 +82,6 @@ impl BlockLink {
             let run = async {
                 let connection = timeout(GREETING, dialer.call_at(&address, Purpose::Blocks));
                 let connection = connection.await??;
-                calls.lock().takes_copies = connection.peer.wire >= 20;
                 let (reader, writer) = connection.into_frames()?;
                 tokio::select! {
                     biased;
@@ -136,9 +134,6 @@ impl Calls {
             // Any call with this number lets the gateway give the memory to another.
             (true, true) => Some((Request::Probe, Bytes::new())),
             (true, false) => self.remove(number).and(None),
-            _ if matches!(call.request, Request::Copy { .. }) && !self.takes_copies => {
-                self.remove(number)?.caller.send((Reply::Missing, Bytes::new())).ok().and(None)
-            }
             (false, false)
                 if self.is_crowded
                     && let Some(secret) = call.request.uploader() =>

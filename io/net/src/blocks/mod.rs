@@ -54,8 +54,7 @@ pub enum Request {
     Probe,
     /// A range of a pack.
     Pack { pack: PackId, offset: u32, len: u32 },
-    /// From wire 20, a write of the bytes that another block has. The reply is [`Reply::Missing`] if that is
-    /// missing or damaged, and also if the gateway's wire is older.
+    /// A write of the bytes that another block has. The reply is [`Reply::Missing`] if that is missing or damaged.
     Copy { file: Id, block: BlockId, secret: SessionSecret, original: Original },
 }
 

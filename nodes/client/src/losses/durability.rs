@@ -11,8 +11,7 @@ impl Client {
         self.driver().announce(id).await
     }
 
-    /// The store then has this client's writes to the file, and whatever anybody had done to it. A server
-    /// of wire 17 may have answered other clients ahead of the store.
+    /// The store then has this client's writes to the file, and whatever anybody had done to it.
     pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
         let began = self.driver().with(|core| core.moment());
         self.commit(id).await?;

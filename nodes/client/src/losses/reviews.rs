@@ -35,8 +35,6 @@ impl Client {
                     asked.extend(unseen.map(|it| ask(it, None)));
                     reports.extend(marks);
                 }
-                // Its server speaks wire 18, so the cluster's level has no marks.
-                Outcome::Losses { .. } => {}
                 _ => return Err(Error::BadAnswer),
             }
         }

@@ -147,11 +147,8 @@ impl Host for RealHost {
             has_linked();
             let (wire, sender) = (sender.wire(), Arc::new(sender));
             let send = Box::new(move |mut message| {
-                match &mut message {
-                    ToShard::Request(request) => request.op.fit_to_wire(wire),
-                    ToShard::Author(_) if wire < 20 => return true,
-                    ToShard::Origin(_) if wire < 19 => return true,
-                    _ => {}
+                if let ToShard::Request(request) = &mut message {
+                    request.op.fit_to_wire(wire);
                 }
                 cork::send(&sender, &message);
                 true

@@ -148,10 +148,7 @@ async fn converse(
     while queue.try_recv().is_ok() {}
     loop {
         tokio::select! {
-            Some(gossip) = queue.recv() => match (gossip, sender.wire()) {
-                (Gossip::Overloaded { .. }, ..19) | (Gossip::Speed { .. }, ..20) => {}
-                (gossip, _) => sender.send(&gossip),
-            },
+            Some(gossip) = queue.recv() => sender.send(&gossip),
             ended = receiver.recv() => return ended,
             last_word = &mut checks => {
                 last_word.iter().for_each(|it| sender.send(it));
