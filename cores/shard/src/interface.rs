@@ -225,6 +225,8 @@ pub enum Input {
     Unread(LinkId),
     /// A client has had to wait long for its link, so others may still be waiting.
     CallersWaited,
+    /// The session has just called, and the server has not let it in. So it is not silent either.
+    KeptOut(SessionId),
     /// A link is gone. This also comes when the driver broke the link itself, because its queue to
     /// the client was full.
     Unlinked(LinkId),

@@ -16,8 +16,6 @@ use self::outflow::Outflow;
 /// Both of a polite client's windows.
 const LINK_BYTES: usize = 2 * LINK_WINDOW as usize;
 const PROBES_PER_LINK: usize = 16;
-/// A whole farm may share one credential.
-const LINKS_PER_CREDENTIAL: usize = 16_384;
 /// With less than this in all, the largest call might never fit.
 const BUFFERS_MIN: u64 = 16 << 20;
 
@@ -72,8 +70,7 @@ impl Budgets {
         }
     }
 
-    /// `None` if the credential has too many links already.
-    pub fn for_link(&self, serial: u64) -> Option<Budget<'_>> {
+    pub fn for_link(&self, serial: u64) -> Budget<'_> {
         let mut credentials = self.credentials.lock();
         let credential = credentials.get(&serial).and_then(Weak::upgrade).unwrap_or_else(|| {
             credentials.retain(|_, credential| credential.strong_count() > 0);
@@ -81,13 +78,12 @@ impl Budgets {
             credentials.insert(serial, Arc::downgrade(&credential));
             credential
         });
-        let has_room = Arc::strong_count(&credential) <= LINKS_PER_CREDENTIAL;
-        has_room.then(|| Budget {
+        Budget {
             link: Semaphore::new(LINK_BYTES),
             probes: Semaphore::new(PROBES_PER_LINK),
             credential,
             total: &self.total,
-        })
+        }
     }
 
     /// The number of links, and the bytes that their calls hold.

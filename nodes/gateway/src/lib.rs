@@ -12,6 +12,7 @@
 //! | [`packs`] | Quiet directories' listings and small files, which it gets from their shards |
 //! | [`uploads`] | The blocks that it has created and has not yet seen committed |
 //! | [`delays`] | The sessions whose uploads it keeps waiting |
+//! | [`usage`] | What a link is being used for |
 //! | [`backend`] | The store, and whether it is answering |
 
 mod backend;
@@ -22,6 +23,7 @@ mod heat;
 mod link;
 mod packs;
 pub mod uploads;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -42,6 +44,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+pub use self::usage::Usage;
 use crate::backend::Backend;
 use crate::budget::Budgets;
 use crate::cache::Cache;
@@ -153,7 +156,18 @@ impl Gateway {
 
     /// Welcomes a caller that has asked for blocks, and serves it until its connection ends.
     pub async fn serve(&self, connection: Connection, caller: Caller) -> Result<(), Error> {
-        link::serve(self, connection, caller).await
+        self.serve_until(connection, caller, &Usage::default(), std::future::pending()).await
+    }
+
+    /// The same, but it hangs up at the `end`, and keeps `usage` current.
+    pub async fn serve_until(
+        &self,
+        connection: Connection,
+        caller: Caller,
+        usage: &Usage,
+        end: impl Future<Output = ()>,
+    ) -> Result<(), Error> {
+        link::serve(self, (connection, caller), usage, end).await
     }
 
     /// Whether the store answers anything soon.

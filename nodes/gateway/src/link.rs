@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Room};
-use crate::{Caller, Gateway};
+use crate::{Caller, Gateway, Usage};
 
 /// A client that takes longer than this to send or to take one frame, or to accept an invitation,
 /// loses its link, unless that has carried [`LEAST_PROGRESS`] meanwhile.
@@ -40,6 +40,7 @@ const TRANSFERS_MAX: u64 = OBJECT_MAX / LEAST_PROGRESS as u64 + 1;
 struct Link<'a> {
     gateway: &'a Gateway,
     caller: Caller,
+    usage: &'a Usage,
     budget: &'a Budget<'a>,
     /// How many calls have begun to arrive, and have not been answered.
     under_way: watch::Sender<usize>,
@@ -81,20 +82,18 @@ type Answered<'a> = (u64, Reply, Vec<Bytes>, Option<Room<'a>>);
 
 pub async fn serve(
     gateway: &Gateway,
-    mut connection: Connection,
-    caller: Caller,
+    (mut connection, caller): (Connection, Caller),
+    usage: &Usage,
+    end: impl Future<Output = ()>,
 ) -> Result<(), Error> {
-    let Some(budget) = gateway.budgets.for_link(caller.credential) else {
-        let why = "too many connections use this credential";
-        timeout(TRANSFER, connection.send(&Welcome::Refused(why.into()))).await??;
-        return Err(Error::Refused(why.into()));
-    };
+    let budget = gateway.budgets.for_link(caller.credential);
     timeout(TRANSFER, connection.send(&Welcome::Accepted { term: 0 })).await??;
     let (reader, writer) = connection.into_frames()?;
     let (under_way, invitation) = (watch::Sender::new(0), watch::Sender::new(None));
     let link = Link {
         gateway,
         caller,
+        usage,
         budget: &budget,
         under_way,
         invitation,
@@ -114,6 +113,7 @@ pub async fn serve(
             ended = link.receive(reader, reads, writes, arrive.clone()) => ended,
             ended = admit(waiting_reads, arrive) => ended,
             ended = link.invite(waiting_writes, invite) => ended,
+            () = end => Err(Error::Closed),
         };
         link.invitation.send_replace(None);
         error
@@ -169,6 +169,7 @@ impl<'a> Link<'a> {
     }
 
     async fn run(&self, (call, body, room): Arrived<'a>) -> Answered<'a> {
+        let _call = self.usage.begin(call.request.is_upload());
         let result = self.gateway.answer(&self.caller, call.request, body).await;
         let (reply, body) = result.unwrap_or_else(|error| (Reply::Failed(error), Vec::new()));
         (call.number, reply, body, Some(room))
@@ -190,6 +191,7 @@ impl<'a> Link<'a> {
                 return Err(Error::Junk);
             }
             self.under_way.send_modify(|calls| *calls += 1);
+            let _call = self.usage.begin(is_upload);
             let waiting = if is_upload { &writes } else { &reads };
             let kept = self.take_invitation(call.number).filter(|it| it.is_for(cost, is_upload));
             let (room, may_run) = match (call.request, kept) {
@@ -231,6 +233,7 @@ impl<'a> Link<'a> {
     ) -> Result<Infallible, Error> {
         loop {
             let (call, mut room, _place) = waiting.next().await.ok_or(Error::Closed)?;
+            let _call = self.usage.begin(true);
             if !room.try_to_fill() {
                 let session = call.request.uploader().expect("only uploads are invited").session();
                 let _waiting = self.gateway.keep_waiting(session, Duration::ZERO);

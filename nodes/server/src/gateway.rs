@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use baton_gateway::{Caller, Gateway};
+use baton_gateway::Gateway;
 use baton_net::admin::{GatewayStatus, Order, Reply, Request};
 use baton_net::greeting::{Arrival, Purpose, Welcome};
 use baton_net::problems::{DATA_STORE, Kind, Problems};
@@ -14,9 +14,11 @@ use baton_protocol::Tick;
 use baton_store::{Counted, Store, StoreError, Vouched};
 use tokio::time::{sleep, timeout};
 
+use crate::connections::blocks;
 use crate::connections::greeter::{self, GREETING};
 use crate::identity::{FileSystem, Guarded, Reporting};
-use crate::process::memory::{Memory, Seats};
+use crate::process::memory::Memory;
+use crate::process::seats::{Need, Seats};
 use crate::process::{reachable, resident_bytes};
 use crate::stored::credentials::Security;
 use crate::stored::{Roster, wait_for_store};
@@ -145,9 +147,12 @@ impl GatewayProcess {
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
         match hello.purpose {
             Purpose::Blocks if is_ours => {
-                let _seat = self.seats.take_for_blocks(rights.credential)?;
-                drop(place);
-                self.gateway.serve(connection, Caller::from(rights)).await
+                blocks::serve(
+                    (&self.gateway, &self.seats),
+                    (connection, rights, place),
+                    Need::Working,
+                )
+                .await
             }
             Purpose::Admin if is_ours => {
                 let exchange = async {

@@ -116,6 +116,8 @@ impl Maintenance {
         if cx.may_change().is_err()
             || clients.liveness.is_any_shard_unanswering()
             || is_any_link_jammed(cx, &clients.sessions)
+            || clients.sessions.kept_out.is_anybody(cx)
+                && cx.state.own.orphans.len() < cx.config.limits.orphans() / 2
         {
             let served = cx.served();
             let orphaned = cx.clocks_mut().orphans.values_mut();

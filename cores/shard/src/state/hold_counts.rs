@@ -49,6 +49,14 @@ impl HoldCounts {
         self.total
     }
 
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.by_session.keys().copied()
+    }
+
+    pub fn has_any(&self, session: SessionId) -> bool {
+        self.by_session.contains_key(&session)
+    }
+
     pub fn buffers(&self, session: SessionId) -> bool {
         self.buffers.contains_key(&session)
     }

@@ -246,6 +246,13 @@ impl Debts {
             if sessions.of(debt.writer).is_some_and(|it| it.is_lagging(cx)) {
                 debt.overdue.iter_mut().for_each(|it| it.ignored.good = Duration::ZERO);
             }
+            // It cannot be reminded. Those who wait for it too long get an error, and it keeps its writes.
+            if let Some(called) = sessions.kept_out.called(debt.writer)
+                && !sessions.is_linked(debt.writer)
+                && let Some(overdue) = debt.overdue.as_mut().filter(|it| it.answered < Some(called))
+            {
+                (overdue.ignored, overdue.answered) = (Counted::default(), Some(called));
+            }
             // Nobody may have been able to tell it where the file is.
             if !sessions.is_linked(debt.writer)
                 && liveness.may_be_astray(cx, &cx.state.own.holds[&(id, debt.writer)])

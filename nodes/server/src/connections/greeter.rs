@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::greetings::{Greeting, Greetings, source_of};
 use super::overload::{CROWD, LONG_WAIT, Overload};
 use crate::process::Pool;
-use crate::process::memory::Seats;
+use crate::process::seats::Seats;
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// That is fewer than the seats that strangers may have, so the last address still finds one.

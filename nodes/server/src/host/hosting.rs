@@ -20,6 +20,7 @@ use super::{Hosted, Reading};
 use crate::node::Node;
 use crate::node::messages::ToMonitor;
 use crate::node::reach::Reach;
+use crate::process::seats::Seats;
 
 /// A shard that has waited this long for the store is reported.
 const STALL: Duration = Duration::from_secs(5);
@@ -36,6 +37,7 @@ pub struct Hosting {
     /// Only the failover monitor's thread changes these.
     pub shards: Mutex<BTreeMap<ShardId, Hosted>>,
     pub stand_ins: StandIns,
+    pub seats: Seats,
     pub(super) socket_threads: SocketThreads,
     contact: Mutex<(Contact, Tick)>,
 }
@@ -48,6 +50,7 @@ impl Hosting {
     ) -> std::io::Result<Arc<Hosting>> {
         let (gauge, (history, shards, stand_ins)) = (Gauge::start(&node), Default::default());
         let hosting = Arc::new(Hosting {
+            seats: node.memory.seats(),
             node,
             reach,
             monitor,

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use super::shares::{Shares, Step};
 use super::socket::{Room, Socket, Weight};
 use super::socket_threads::SocketJob;
-use crate::process::memory::Seat;
+use crate::process::seats::Seat;
 
 pub struct Link {
     id: LinkId,
@@ -45,7 +45,9 @@ pub struct Link {
     pub last_empty: Tick,
     /// The one request whose latency is being measured, and when it was taken.
     timed: Option<(Seq, Tick)>,
-    _seat: Seat,
+    /// When its client last said anything.
+    pub heard: Tick,
+    pub seat: Seat,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,7 +89,8 @@ impl Link {
             weight: Weight::default(),
             last_empty: Tick(0),
             timed: None,
-            _seat: seat,
+            heard: seat.since,
+            seat,
         }
     }
 
@@ -140,6 +143,7 @@ impl Link {
     }
 
     pub fn note_arrival(&mut self, message: &ToShard, now: Tick) {
+        self.heard = now;
         if let ToShard::Request(request) = message
             && !matches!(request.op, Op::Move { .. })
         {

@@ -12,14 +12,14 @@ use baton_net::{Connection, Error, clock};
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Holdings, Now, SessionId, Tick};
 use baton_shard::{Effect, Input, LinkId, Shard};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 
 use super::link::Link;
 use super::shares::{Shares, Step};
 use super::socket::{Intake, Pause, Room, Weight};
 use super::socket_threads::{Report, SocketJobs};
-use crate::process::memory::Seat;
+use crate::process::seats::{Need, Seat};
 
 /// The messages that a link may hand over in one visit. An honest client that has had to wait has sent
 /// renewals and copies meanwhile, and those must not keep its requests waiting for further rounds.
@@ -261,6 +261,24 @@ impl Links {
             (std::mem::replace(&mut it.is_overdue, waits) && waits).then_some(*id)
         });
         neglected.collect()
+    }
+
+    /// Closes and returns the links whose seats are wanted back. Those unheard since `idle_since` are idle.
+    pub fn give_way(&mut self, holders: &FxHashSet<SessionId>, idle_since: Tick) -> Vec<LinkId> {
+        let rank = |(id, link): (&LinkId, &Link)| match link.heard < idle_since && !link.is_unread()
+        {
+            _ if holders.contains(&link.session) => (Need::Claims, link.seat.since, *id),
+            true => (Need::Idle, link.heard, *id),
+            false => (Need::Working, link.seat.since, *id),
+        };
+        let mut links = Vec::from_iter(self.all.iter().map(rank));
+        links.retain(|(need, _, id)| self.all[id].seat.is_wanted_back(*need));
+        links.sort_unstable();
+        // Each one that is closed may be the last that was wanted.
+        let close = |(need, _, id): (Need, Tick, LinkId)| {
+            self.all[&id].seat.is_wanted_back(need).then(|| self.close(id)).map(|()| id)
+        };
+        links.into_iter().filter_map(close).collect()
     }
 
     /// The links that have held memory for long, as far as together they hold too much of it.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use baton_net::admin::{HotDirectory, ShardReport};
 use baton_net::clock;
-use baton_protocol::{Id, ShardId, Tick};
+use baton_protocol::{Id, SessionId, ShardId, Tick};
 use baton_shard::{Shard, Status};
+use rustc_hash::FxHashSet;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const HOT_SHOWN: usize = 16;
@@ -22,6 +23,8 @@ pub struct Reading {
     pub requests_per_s: f64,
     /// Requests a second, by home directory.
     pub loads: Arc<Vec<(Id, f64)>>,
+    /// The sessions that have holds.
+    pub holders: Arc<FxHashSet<SessionId>>,
 }
 
 pub struct Meter {

@@ -11,9 +11,9 @@
 //!   wait.
 //! - **Room in a log that is behind.** A session: sessions take turns. A credential: credentials take
 //!   turns. Beyond that: changes wait.
-//! - **Connections to the whole server. One for blocks counts twice, and all relays count as one
-//!   credential.** A session: 1 link. A credential: about 22,000. All: about 29,000. Beyond that:
-//!   closed.
+//! - **Connections to the whole server. One for blocks and a relay count twice, and all relays count
+//!   as one credential.** A session: 1 link. A credential: about 20,000, and 25,000 with claims. All:
+//!   about 29,000, or what the limit on open files leaves. Beyond that: as [`super::seats`] says.
 //! - **Replies that no socket has taken.** A session: 128 KiB, and the replies of one turn. A
 //!   credential: 512 MiB. All: 1 GiB. Beyond that: requests wait.
 //! - **Messages on their way in.** A session: 4 MiB. A credential: 128 MiB. All: 256 MiB. Beyond that:
@@ -48,14 +48,12 @@
 //! The records of an operation that spans shards count at each shard that keeps one. Moves can bring a
 //! shard up to twice its limit of sessions and records, which takes no share from another credential.
 
-use std::sync::Arc;
-
 use anyhow::ensure;
 use baton_gateway::Limits as GatewayLimits;
-use baton_net::Error;
-use baton_protocol::Holdings;
 use baton_shard::Limits;
-use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+
+use super::seats::Seats;
 
 /// For the program itself, its threads, and the small tables that have fixed bounds.
 const FIXED_BYTES: u64 = 96 << 20;
@@ -68,8 +66,8 @@ const CONNECTION_BYTES: u64 = 160 << 10;
 const SHARDS_EXPECTED: usize = 2;
 /// Connections that have yet to say what they want.
 const GREETINGS_MAX: usize = 4096;
-/// Whoever asks for a relay shows no credential, so all of them share this one.
-pub const STRANGERS: u64 = u64::MAX;
+/// The most descriptors that are kept from callers, for the store, the keepers and the other servers.
+const OWN_FILES_MAX: usize = 4096;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {
@@ -88,14 +86,14 @@ impl Memory {
         Ok(Memory {
             blocks,
             all,
-            connections: usize::try_from(left / 5 * 2 / CONNECTION_BYTES)?,
+            connections: connections_within(left / 5 * 2)?,
             cache_bytes: usize::try_from(cache)?,
             shard_bytes: usize::try_from(left / 5 * 3)?,
         })
     }
 
     pub fn for_gateway(all: u64, blocks: GatewayLimits) -> anyhow::Result<Memory> {
-        let connections = usize::try_from(left_of(all, 0, blocks)? / CONNECTION_BYTES)?;
+        let connections = connections_within(left_of(all, 0, blocks)?)?;
         Ok(Memory { blocks, all, connections, cache_bytes: 0, shard_bytes: 0 })
     }
 
@@ -120,6 +118,20 @@ impl Memory {
     }
 }
 
+/// Callers must never take the descriptors without which the process would lose its store.
+fn connections_within(bytes: u64) -> anyhow::Result<usize> {
+    let files = usize::try_from(getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()))?;
+    let by_memory = usize::try_from(bytes / CONNECTION_BYTES)?;
+    let by_files = files - OWN_FILES_MAX.min(files / 8 * 3);
+    if by_files < by_memory {
+        tracing::warn!(
+            "the limit of {files} open files leaves room for {by_files} connections, and --memory for \
+             {by_memory}; raise the hard limit with `ulimit -n` or LimitNOFILE"
+        );
+    }
+    Ok(by_memory.min(by_files))
+}
+
 /// The store's client may have a copy of each block that is on its way.
 fn left_of(all: u64, pages: u64, blocks: GatewayLimits) -> anyhow::Result<u64> {
     let taken = FIXED_BYTES + pages + blocks.cache + 2 * blocks.buffers;
@@ -129,55 +141,4 @@ fn left_of(all: u64, pages: u64, blocks: GatewayLimits) -> anyhow::Result<u64> {
         "with these caches and buffers, --memory must be {least}MiB or more"
     );
     Ok(all - taken)
-}
-
-/// The clients' connections that have been greeted and are kept.
-#[derive(Clone)]
-pub struct Seats {
-    limit: usize,
-    taken: Arc<Mutex<Holdings>>,
-}
-
-/// It is given back when this is dropped.
-pub struct Seat {
-    taken: Arc<Mutex<Holdings>>,
-    credential: u64,
-    width: usize,
-}
-
-impl Seats {
-    pub fn new(limit: usize) -> Seats {
-        Seats { limit, taken: Arc::default() }
-    }
-
-    pub fn take(&self, credential: u64) -> Result<Seat, Error> {
-        self.take_some(credential, 1)
-    }
-
-    /// For a connection that its caller can do without. It gets none unless most seats are free.
-    pub fn take_spare(&self, credential: u64) -> Option<Seat> {
-        let are_plenty = self.taken.lock().total() < self.limit / 4;
-        are_plenty.then(|| self.take(credential).ok())?
-    }
-
-    /// A link for blocks can also have a thousand calls that wait for buffers.
-    pub fn take_for_blocks(&self, credential: u64) -> Result<Seat, Error> {
-        self.take_some(credential, 2)
-    }
-
-    fn take_some(&self, credential: u64, width: usize) -> Result<Seat, Error> {
-        let mut taken = self.taken.lock();
-        if !taken.has_reserve(credential, self.limit) {
-            let why = "its credential has all the connections that --memory allows";
-            return Err(Error::Refused(why.into()));
-        }
-        taken.take(credential, width);
-        Ok(Seat { taken: self.taken.clone(), credential, width })
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        self.taken.lock().give_back(self.credential, self.width);
-    }
 }

@@ -1,6 +1,7 @@
 //! A process's own threads, memory and address.
 
 pub mod memory;
+pub mod seats;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 

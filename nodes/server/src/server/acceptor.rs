@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::Caller;
 use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::{AdminClient, Cluster, Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
+use baton_shard::Input;
 use baton_store::{metadata_probe_key, probe_key};
 use futures::future::join_all;
 use tokio::net::TcpListener;
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Server;
 use crate::commands::upgrade;
+use crate::connections::blocks;
 use crate::connections::greeter::{GREETING, Place, greet_callers, refuse, tell_of};
 use crate::connections::overload::{CROWD, LONG_WAIT};
 use crate::health::keeper_watch;
@@ -24,7 +25,7 @@ use crate::host::{Command, Hosted, Hosting};
 use crate::identity::ownership;
 use crate::node::Node;
 use crate::node::messages::ToMonitor;
-use crate::process::memory::STRANGERS;
+use crate::process::seats::{Need, STRANGERS, Seat, WIDE};
 use crate::stored::Roster;
 use crate::sweep::settlement;
 
@@ -59,7 +60,7 @@ async fn admit(server: Arc<Server>, arrival: Arrival, place: Place) -> Result<()
             serve(&server, connection, hello, rights, place).await
         }
         Arrival::Relay(relay) => {
-            let _seat = server.seats.take(STRANGERS)?;
+            let _seat = server.hosting.seats.take_some(STRANGERS, WIDE, Need::Working)?;
             drop(place);
             let (me, cluster) =
                 (server.hosting.node.me.shard, server.hosting.node.dialer.cluster());
@@ -76,14 +77,14 @@ async fn serve(
     rights: Rights,
     place: Place,
 ) -> Result<(), Error> {
-    let node = &server.hosting.node;
+    let Hosting { node, seats, .. } = &*server.hosting;
     let cluster = node.dialer.cluster();
     let astray = hello.cluster.is_some_and(|id| id != cluster.id);
     match hello.purpose {
         _ if astray => direct(node, connection).await,
         Purpose::Survey => {
             answer_survey(&node.dialer, &mut connection).await?;
-            let Some(_seat) = server.seats.take_spare(rights.credential) else { return Ok(()) };
+            let Some(_seat) = seats.take_spare(rights.credential) else { return Ok(()) };
             drop(place);
             let mut connection = connection.limit(0);
             while let Ok(Ok(())) = timeout(2 * Dialer::WATCH, connection.recv()).await {
@@ -102,18 +103,22 @@ async fn serve(
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
         }
         Purpose::Link { shard, session, name } => {
-            let (seat, name) = (server.seats.take(rights.credential)?, shown_name(&name, &rights));
-            let called = place.since;
-            let link =
-                |connection| Command::Link { connection, seat, session, name, rights, called };
-            hand_over(&server.hosting, shard, connection, link).await
+            let Some((hosted, term)) = find(&server.hosting, shard).await else {
+                return direct(node, connection).await;
+            };
+            let seat = seat_for(&server.hosting, &hosted, session, rights.credential).await?;
+            let (name, called) = (shown_name(&name, &rights), place.since);
+            connection.send(&Welcome::Accepted { term }).await?;
+            hosted.tell(Command::Link { connection, seat, session, name, rights, called }).await;
+            Ok(())
         }
         Purpose::Peer { from, to } => {
-            hand_over(&server.hosting, to, connection, |connection| Command::Peer {
-                connection,
-                from,
-            })
-            .await
+            let Some((hosted, term)) = find(&server.hosting, to).await else {
+                return direct(node, connection).await;
+            };
+            connection.send(&Welcome::Accepted { term }).await?;
+            hosted.tell(Command::Peer { connection, from }).await;
+            Ok(())
         }
         Purpose::Heartbeats { .. } => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
@@ -128,9 +133,8 @@ async fn serve(
         Purpose::Witness { .. } => refuse(connection, "this release is no witness").await,
         Purpose::Keeper => refuse(connection, "this is a server, and no keeper").await,
         Purpose::Blocks => {
-            let _seat = server.seats.take_for_blocks(rights.credential)?;
-            drop(place);
-            server.gateway.serve(connection, Caller::from(rights)).await
+            blocks::serve((&server.gateway, seats), (connection, rights, place), Need::Working)
+                .await
         }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
@@ -139,7 +143,7 @@ async fn serve(
             timeout(GREETING, connection.send(&())).await?
         }
         Purpose::Watch(revision) => {
-            let _seat = server.seats.take(rights.credential)?;
+            let _seat = seats.take(rights.credential)?;
             drop(place);
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let mut roster = node.roster.subscribe();
@@ -153,7 +157,7 @@ async fn serve(
                 Purpose::Probe(_) => probe_key(number),
                 _ => metadata_probe_key(number),
             };
-            let _seat = server.seats.take(rights.credential)?;
+            let _seat = seats.take(rights.credential)?;
             drop(place);
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let sees = ownership::has(&*node.store, &key).await.ok();
@@ -205,21 +209,27 @@ async fn answer_survey(dialer: &Dialer, connection: &mut Connection) -> Result<(
     timeout(GREETING, connection.send(&welcome)).await?
 }
 
-async fn hand_over(
-    hosting: &Hosting,
-    shard: ShardId,
-    mut connection: Connection,
-    command: impl FnOnce(Connection) -> Command,
-) -> Result<(), Error> {
-    let node = &hosting.node;
-    let hosted = hosting.get(shard).or_else(|| hosting.stand_ins.of(shard));
-    let Some(hosted) = hosted else { return direct(node, connection).await };
-    let Some(term) = hosted.claimed().await else { return direct(node, connection).await };
+/// The shard and its term, if this server runs it.
+async fn find(hosting: &Hosting, shard: ShardId) -> Option<(Hosted, u64)> {
+    let hosted = hosting.get(shard).or_else(|| hosting.stand_ins.of(shard))?;
+    let term = hosted.claimed().await?;
     // A claimant's links last until somebody wins the claim.
-    let term = if term == 0 { node.dialer.cluster().term_of(shard) } else { term };
-    connection.send(&Welcome::Accepted { term }).await?;
-    hosted.tell(command(connection)).await;
-    Ok(())
+    Some((hosted, if term == 0 { hosting.node.dialer.cluster().term_of(shard) } else { term }))
+}
+
+/// The shard hears of a client that gets none, so that it does not take it for dead.
+async fn seat_for(
+    hosting: &Hosting,
+    hosted: &Hosted,
+    session: SessionId,
+    credential: u64,
+) -> Result<Seat, Error> {
+    let need = if hosted.has_claims_of(session) { Need::Claims } else { Need::Working };
+    let seat = hosting.seats.take_some(credential, 1, need);
+    if seat.is_err() {
+        hosted.tell(Command::Input(Input::KeptOut(session))).await;
+    }
+    seat
 }
 
 async fn answer(server: &Server, request: Request) -> Reply {

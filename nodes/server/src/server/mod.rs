@@ -19,7 +19,7 @@ use crate::identity::{self, Candidate, Compared, Established};
 use crate::node::Node;
 use crate::node::messages::{Peers, TO_MONITOR_MAX, ToMonitor};
 use crate::node::reach::Reach;
-use crate::process::memory::{Memory, Seats};
+use crate::process::memory::Memory;
 use crate::stored::credentials::Security;
 use crate::stored::{Roster, wait_for_store};
 use crate::sweep::settlement::IdleClients;
@@ -50,7 +50,6 @@ pub struct Options {
 /// the store, and its closed port tells the others to take over.
 pub struct Server {
     hosting: Arc<Hosting>,
-    seats: Seats,
     gateway: Arc<Gateway>,
     /// The server's store, for its figures.
     counted: Arc<Counted>,
@@ -132,10 +131,9 @@ impl Server {
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
 
         let gateway = Gateway::start(node.store.clone(), node.dialer.clone(), node.memory.blocks);
-        let (seats, hosting) = (node.memory.seats(), start_components(node)?);
+        let hosting = start_components(node)?;
         let (started, settlers) = (clock::tick(), IdleClients::default());
-        let server =
-            Arc::new(Server { hosting, seats, gateway, counted, compared, started, settlers });
+        let server = Arc::new(Server { hosting, gateway, counted, compared, started, settlers });
         acceptor::start(server.clone(), listener)?;
         Ok(server)
     }

@@ -1,0 +1,25 @@
+//! Admits a link for blocks, for servers and gateways alike.
+
+use baton_gateway::{Caller, Gateway, Usage};
+use baton_net::{Connection, Error};
+use baton_protocol::message::Rights;
+
+use super::greeter::Place;
+use crate::process::seats::{Need, Seats, WIDE};
+
+/// Serves it until it ends, or its seat is wanted back.
+pub async fn serve(
+    (gateway, seats): (&Gateway, &Seats),
+    (connection, rights, place): (Connection, Rights, Place),
+    need: Need,
+) -> Result<(), Error> {
+    let seat = seats.take_some(rights.credential, WIDE, need)?;
+    drop(place);
+    let usage = Usage::default();
+    let given_back = seat.keep(|| match () {
+        () if usage.is_storing() => Need::Claims,
+        () if usage.is_idle() => Need::Idle,
+        () => Need::Working,
+    });
+    gateway.serve_until(connection, Caller::from(rights), &usage, given_back).await
+}
