@@ -220,7 +220,8 @@ mod tests {
         assert_eq!(wanted(&table, 1, TURN, NOW), [true, true, false]);
 
         let later = NOW + REFUSAL_LASTS;
-        [NOW + REFUSAL_LASTS / 2, later].map(|now| table.note_refusal(Need::Claims, now));
+        table.note_refusal(Need::Claims, NOW + REFUSAL_LASTS / 2);
+        table.note_refusal(Need::Claims, later);
         assert_eq!(wanted(&table, 1, TURN, later), [true; 3]);
         assert_eq!(wanted(&table, 1, TURN / 2, later), [true, true, false]);
         assert_eq!(wanted(&table, 2, TURN, later), [false; 3]);
