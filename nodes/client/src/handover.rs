@@ -11,6 +11,13 @@ impl Client {
         self.driver().with(|core| core.come_to_rest())
     }
 
+    /// Has all lent pages taken back, and lends none again. Returns whether that has happened already, or no
+    /// longer can.
+    pub fn come_to_rest_for_good(&self) -> bool {
+        self.driver().with(|core| core.come_to_rest_for_good())
+            || self.driver().look(|_| ()).is_err()
+    }
+
     /// `None` unless the client is at rest, and still in `generation`. It stands still during `offer`, which is also told until when that
     /// can cost no hold. If an heir [wakes](Client::wake), this one must never take another step.
     pub fn bequeath<T>(

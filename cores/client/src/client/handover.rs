@@ -11,13 +11,21 @@ impl Core {
         self.files.come_to_rest(&mut self.session) && self.is_settled()
     }
 
+    /// The same for a client that is about to end. Returns whether all lent pages are back, with their stores.
+    pub fn come_to_rest_for_good(&mut self) -> bool {
+        self.files.end_all_loans(&mut self.session)
+    }
+
     fn is_settled(&self) -> bool {
         !self.session.requests.has_changes() && !self.is_in_doubt()
     }
 
-    /// No shard can have ended a hold that matters before then.
+    /// A client that stands still until then loses no hold, and no open file whose name is removed meanwhile.
     pub fn sure_until(&self) -> Tick {
-        self.session.turn.write_lease.sure_until()
+        let Core { session, files, .. } = self;
+        let latest = session.turn.now + session.config.leases.write * 3 / 4;
+        let held = files.held_until(session).map_or(latest, |it| it.min(latest));
+        held.min(session.turn.write_lease.sure_until())
     }
 
     /// `None` unless it is at rest. The heir gets these handles, and closes any others. Once an heir has

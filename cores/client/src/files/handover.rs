@@ -1,7 +1,7 @@
 //! The files of a client that is handed over.
 
-use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Tick, shorten_for_drift};
 
 use super::Files;
 use super::file::File;
@@ -60,6 +60,12 @@ impl Files {
         let busy = Vec::from_iter(busy);
         busy.iter().for_each(|id| self.update(session, *id, File::recall));
         busy.is_empty()
+    }
+
+    /// No shard can have ended a hold before then. One that is no claim may still keep a file that has no name.
+    pub fn held_until(&self, session: &Session) -> Option<Tick> {
+        let confirmed = self.files.values().filter_map(|it| Some(it.hold.as_ref()?.confirmed));
+        Some(confirmed.min()? + shorten_for_drift(session.config.leases.write))
     }
 
     pub fn bequeath(

@@ -48,6 +48,15 @@ impl Files {
         })
     }
 
+    /// Has every page taken back that can be stored into, and lends none again. Returns whether all are back.
+    pub fn end_all_loans(&mut self, session: &mut Session) -> bool {
+        session.is_ending = true;
+        let lent =
+            Vec::from_iter(self.files.values().filter(|it| it.loan.has_fetched).map(|it| it.id));
+        lent.iter().for_each(|id| self.update(session, *id, |_, _| {}));
+        lent.is_empty()
+    }
+
     pub fn is_taking_pages_back(&self, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.loan.is_returning())
     }
@@ -106,13 +115,19 @@ impl File {
     }
 
     pub fn advance_loan(&mut self, session: &mut Session) {
+        if session.is_ending {
+            // Write-backs borrow too, and must go on.
+            let fetches = self.loan.borrowers.extract_if(.., |(_, who)| who.fetches());
+            fetches.for_each(|(it, _)| session.turn.done(it, Err(Error::ShutDown)));
+        }
         let has_right = self.keeps_its_buffer() && !self.is_abandoned && !self.writers.is_empty();
         let is_promised = std::mem::take(&mut self.loan.is_promised);
         let may_lend = has_right && (is_promised || !self.is_wanted_back());
         let least = session.config.leases.read / LOANS_PER_LEASE;
         if let Stage::Out { since } = self.loan.stage {
             let is_wanted = !may_lend || !self.loan.after_return.is_empty();
-            if !has_right || is_wanted && session.turn.reached(since + least) {
+            let is_over = !has_right || session.is_ending && self.loan.has_fetched;
+            if is_over || is_wanted && session.turn.reached(since + least) {
                 self.loan.stage = Stage::Returning;
                 self.loan.users += 1;
                 session.turn.effects.push(Effect::TakePagesBack(self.id));

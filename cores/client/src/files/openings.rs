@@ -131,7 +131,7 @@ impl Files {
 
     /// The handle and its file, if it may still change anything.
     fn opening(&mut self, session: &Session, handle: Handle) -> Result<(Id, &mut Opening), Error> {
-        let opening = self.handles.get_mut(&handle).ok_or(Error::BadHandle)?;
+        let opening = self.handles.get_mut(&handle).ok_or_else(|| why_closed(session))?;
         if opening.is_old(session) && !is_off(Defence::OldHandlesAreFenced) {
             return Err(Error::Lost);
         }
@@ -212,7 +212,12 @@ impl Files {
         if self.is_writer(handle) {
             self.opening(session, handle)?.1.fail_next_write = None;
         }
-        let opening = self.handles.get_mut(&handle).ok_or(Error::BadHandle)?;
+        let opening = self.handles.get_mut(&handle).ok_or_else(|| why_closed(session))?;
         opening.fail_next_sync.take().map_or(opening.id.ok_or(Error::BadHandle), Err)
     }
+}
+
+/// A client that ends closes its handles, of which their users know nothing.
+fn why_closed(session: &Session) -> Error {
+    if session.is_ending { Error::ShutDown } else { Error::BadHandle }
 }

@@ -1,13 +1,13 @@
 //! The stores that must be in a file before it gets another name, a sync returns or the mount ends.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId};
 use baton_protocol::{Entry, Id};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Files, OpenFile};
 use crate::caller;
@@ -18,6 +18,7 @@ use crate::kernel::LOCK_PATIENCE;
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
 /// How long a mount that is ending waits for write-backs, while the store refuses writes.
 const LAST_WRITE_BACK: Duration = Duration::from_secs(4);
+const LOOK_FOR_REST: Duration = Duration::from_millis(2);
 /// How often a sync that waits for write-backs looks whether the store refuses writes.
 const LOOK_FOR_REFUSALS: Duration = Duration::from_secs(1);
 /// A sync has so many files written back at a time, each by a thread.
@@ -93,11 +94,27 @@ impl Files {
         }
     }
 
-    /// Has the kernel write back every mapping. Only a full store can make that wait for ever.
+    /// Has the kernel write back every mapping.
     pub async fn collect_all_stores(&self) {
         let mapped = self.mapped_for_writing().into_iter();
-        let mut collected = pin!(join_all(mapped.map(|node| self.caches.collect_stores(node))));
-        while timeout(LAST_WRITE_BACK, &mut collected).await.is_err() {
+        self.unless_refused(join_all(mapped.map(|node| self.caches.collect_stores(node)))).await
+    }
+
+    /// Returns once every store into a mapping is in its file, and no more can be made: the next gets `SIGBUS`.
+    pub async fn end_all_stores(&self) {
+        let have_ended = async {
+            while let (began, false) = (Instant::now(), self.client.come_to_rest_for_good()) {
+                // A look at very many files must leave the client time to work.
+                sleep(LOOK_FOR_REST.max(began.elapsed())).await;
+            }
+        };
+        self.unless_refused(have_ended).await
+    }
+
+    /// Waits for write-backs, unless a full store may make that last for ever.
+    async fn unless_refused(&self, write_backs: impl Future) {
+        let mut write_backs = pin!(write_backs);
+        while timeout(LAST_WRITE_BACK, &mut write_backs).await.is_err() {
             if self.client.unstored().await.iter().any(|file| file.is_kept) {
                 return;
             }

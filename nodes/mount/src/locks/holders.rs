@@ -170,17 +170,15 @@ impl Holders {
         (register.standing(), register.is_followed())
     }
 
-    /// Returns once the mount may give up its locks, whoever may still count on them, and says whether it had
-    /// to wait. No other is granted.
-    pub async fn end(&self, client: &Client) -> bool {
+    /// Returns once the mount may give up its locks, whoever may still count on them. No other is granted.
+    pub async fn end(&self, client: &Client) {
         self.announce(client);
         self.state.lock().register.end();
         let (Standing { has_exclusive: true, sure_until, .. }, true) = self.standing() else {
-            return false;
+            return;
         };
         tracing::info!("waiting until no other mount of this machine counts on our locks");
         tokio::time::sleep(sure_until.max(now()) - now()).await;
-        true
     }
 
     /// The client has begun `generation`.
@@ -204,7 +202,7 @@ impl Holders {
     ) -> io::Result<()> {
         let state = &mut *self.state.lock();
         if state.register.has_ended() {
-            return Err(io::Error::other("the mount is ending"));
+            return Err(io::ErrorKind::NotConnected.into());
         }
         let is_lost = generation != state.generation;
         state.copy_of_lost.take_if(|_| is_lost);
