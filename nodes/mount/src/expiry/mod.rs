@@ -121,7 +121,9 @@ impl Expiry {
             // After `ESTALE` the kernel makes the whole call again.
             Stake::None if errno != Some(Errno::STALE) => None,
             _ if !self.has_outlived_its_generation(&request).await => None,
-            Stake::Lookup | Stake::Step if caller::only_looks(request.thread).await => {
+            Stake::Lookup | Stake::Step | Stake::None
+                if caller::only_looks(request.thread).await =>
+            {
                 self.catch_up().await;
                 self.arrivals.held_back.note_call(request.thread);
                 None
