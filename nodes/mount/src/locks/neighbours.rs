@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -59,6 +60,23 @@ struct NeighbourEstate {
     written_off_at: Option<u64>,
 }
 
+impl NeighbourEstate {
+    fn memory(&self) -> Memory {
+        let NeighbourEstate { precedes_us, losses, written_off_at, .. } = *self;
+        Memory { precedes_us, losses, written_off_at: written_off_at.map(Tick) }
+    }
+
+    /// Of one that has gone. Its register stays until another mount gets its device.
+    fn last_word(&self, place: &Place) -> Option<Look> {
+        let (file, reach, label) = open_register(place, &place.register_of(self.device))?;
+        (label.map(|it| it.0) == self.label).then(|| {
+            let neighbour = Neighbour::new(self.device, label, Notes::Register(file), reach);
+            *neighbour.memory.lock() = self.memory();
+            neighbour.look()
+        })
+    }
+}
+
 impl Neighbours {
     /// `None` while our client has yet to expire for a loss.
     pub fn bequeath(&self) -> Option<NeighboursEstate> {
@@ -80,10 +98,7 @@ impl Neighbours {
             let memory = &mut *neighbour.memory.lock();
             match all.extract_if(.., |it| (it.device, it.label) == (neighbour.device, label)).next()
             {
-                Some(NeighbourEstate { precedes_us, losses, written_off_at, .. }) => {
-                    *memory =
-                        Memory { precedes_us, losses, written_off_at: written_off_at.map(Tick) };
-                }
+                Some(estate) => *memory = estate.memory(),
                 None if matches!(neighbour.notes, Notes::Register(_)) => {
                     *memory = Memory::default()
                 }
@@ -91,7 +106,11 @@ impl Neighbours {
             }
         }
         known.sure_until = Tick(sure_until);
-        known.owes_expiry = !all.is_empty() && known.sure_until != Standing::FOR_EVER;
+        let had_exclusive = known.sure_until != Standing::FOR_EVER;
+        known.owes_expiry = all.iter().any(|gone| match gone.last_word(&self.place) {
+            Some(look) => look.is_newly_lost,
+            None => had_exclusive && !gone.precedes_us,
+        });
         if known.owes_expiry {
             self.loss.notify_one();
         }
@@ -184,9 +203,7 @@ fn add_new_ones(place: &Place, all: &mut Vec<Arc<Neighbour>>) {
         if let Some(device) = register::device_of(&path)
             && device != place.device
             && all.iter().all(|it| it.device != device)
-            && let Ok(file) = File::options().read(true).write(true).open(path)
-            && let Ok(Some(reach)) = place.reach_of(&file)
-            && let Ok(label) = register::label_in(&file)
+            && let Some((file, reach, label)) = open_register(place, &path)
             && !is_gone(device, label)
         {
             // This needs no room, since it only overwrites.
@@ -194,6 +211,13 @@ fn add_new_ones(place: &Place, all: &mut Vec<Arc<Neighbour>>) {
             all.push(Neighbour::new(device, label, Notes::Register(file), reach));
         }
     }
+}
+
+/// `None` unless it can be read, and concerns us.
+fn open_register(place: &Place, path: &Path) -> Option<(File, Reach, Option<Label>)> {
+    let file = File::options().read(true).write(true).open(path).ok()?;
+    let (reach, label) = (place.reach_of(&file).ok()??, register::label_in(&file).ok()?);
+    Some((file, reach, label))
 }
 
 /// Whether the device of the mount with this label is free, or another's. Without `/sys` we cannot tell.

@@ -89,6 +89,10 @@ impl Place {
         fs::read_to_string(self.path(device, "label")).is_ok_and(|it| it == label.0.to_string())
     }
 
+    pub fn register_of(&self, device: Device) -> PathBuf {
+        self.path(device, "locks")
+    }
+
     fn path(&self, device: Device, ending: &str) -> PathBuf {
         self.folder.join(format!("{device}.{ending}"))
     }
