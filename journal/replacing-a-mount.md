@@ -54,4 +54,3 @@ It cannot hand over, so the command refuses it.
 ## What is left
 - The estate has the kernel cache's ledger in its own form. The pinned file shows each change, but a release that changes it must keep a reader for the last.
 - A wait for a lock loses its place in the queue.
-- The unit's reload has not run under a real systemd.

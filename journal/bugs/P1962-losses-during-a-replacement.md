@@ -8,7 +8,7 @@ A question that was queued at the old process still met "Connection reset by pee
 The command puts an unanswered question again, for up to 5 s from the first failure. Only a real answer ends that well.
 
 The price is that its error comes 5 s later on a dead mount, in another network namespace, and for a user who may not ask. `baton down` asks only once, as before.
-If the old process has accepted a loss and ended before it could say so, the file is accepted and not listed.
+If the old process has accepted a loss and ended before it could say so, the file was accepted and not listed, until [W4366](W4366-accepted-and-not-listed.md).
 
 ## Not built
 - To hand the listening socket over would change the frozen format of the handover, and would not save a question that the old process had already taken.

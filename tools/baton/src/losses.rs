@@ -415,6 +415,8 @@ async fn answer(
     timeout(QUESTION_PATIENCE, limited.read_to_end(&mut question)).await??;
     let Question { below, start, acknowledge, of_others, of_locks } =
         serde_json::from_slice(&question)?;
+    // An heir could not say what we have accepted, so no replacement comes before the answer has left.
+    let _work = acknowledge.then(|| baton_fuse::PAUSE.work());
     if let Some((start, ino)) = start {
         let start: &Path = OsStr::from_bytes(&start).as_ref();
         let is_right = match ino {

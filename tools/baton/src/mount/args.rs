@@ -179,6 +179,13 @@ impl Args {
         Ok(())
     }
 
+    /// The files and directories that the mount goes on using.
+    pub(super) fn own_files(&self) -> impl Iterator<Item = &Path> {
+        [&self.cache_dir, &self.file_handles, &self.credential]
+            .into_iter()
+            .filter_map(Option::as_deref)
+    }
+
     /// Call it once, since it may be a pipe.
     pub(super) fn read_credential(&self) -> Result<Option<String>, baton_net::Error> {
         let pem = self.credential.as_ref().map(std::fs::read_to_string).transpose();

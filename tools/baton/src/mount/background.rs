@@ -7,9 +7,11 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{ChildStdout, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
+use rustix::process::{getpid, getppid};
 use sd_notify::NotifyState;
 
 const IS_THE_DAEMON: &str = "BATON_MOUNT_DAEMON";
@@ -57,8 +59,8 @@ pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
     let mut daemon = Command::new(std::env::current_exe()?);
     daemon.arg0("baton").args(&super::arguments()[1..]).env(IS_THE_DAEMON, "1");
     daemon.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
-    let mut daemon = daemon.spawn().context("cannot start the mount's process")?;
-    let announcements = BufReader::new(daemon.stdout.take().expect("it is piped"));
+    let announcements =
+        BufReader::new(start_an_orphan(daemon).context("cannot start the mount's process")?);
     let is_mounted = announcements.lines().map_while(Result::ok).any(|line| {
         if line != MOUNTED {
             complain!("{line}");
@@ -68,14 +70,38 @@ pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
 
     let said = read_log(&path, start_of_ours).unwrap_or_default();
     if !is_mounted {
-        let status = daemon.wait()?;
         match said.lines().find_map(|line| line.strip_prefix("baton: ")) {
             Some(why) => bail!("{why}"),
-            None => bail!("the mount's process ended ({status}); see {}", path.display()),
+            None => bail!("the mount's process ended; see {}", path.display()),
         }
     }
     said.lines().filter(|line| line.contains("WARN")).for_each(|line| complain!("{line}"));
     Ok(())
+}
+
+/// Returns its output. The command begins as a child of the service manager: at a stop, systemd gives no time to a
+/// main process that had another parent when it was announced, and sends `SIGKILL` straight after the first signal.
+#[allow(unsafe_code)]
+fn start_an_orphan(mut command: Command) -> io::Result<ChildStdout> {
+    let leave_the_parent = || {
+        let parent = getpid();
+        // SAFETY: this process has one thread, and both go on with system calls alone.
+        match unsafe { libc::fork() } {
+            ..0 => return Err(io::Error::last_os_error()),
+            0 => {}
+            // SAFETY: it only ends the process.
+            1.. => unsafe { libc::_exit(0) },
+        }
+        while getppid() == Some(parent) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    };
+    // SAFETY: it neither allocates nor locks.
+    let mut parent = unsafe { command.pre_exec(leave_the_parent) }.spawn()?;
+    let output = parent.stdout.take().expect("it is piped");
+    parent.wait()?;
+    Ok(output)
 }
 
 /// A full disk costs the mount its log, and does not keep it from starting.

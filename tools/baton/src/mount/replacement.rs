@@ -13,9 +13,9 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -31,12 +31,13 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
-use rustix::process::{PidfdFlags, pidfd_open};
+use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use tokio::net::UnixListener;
 
 use super::background;
+use super::footing::Footing;
 use crate::mounts::{self, Notes};
 
 /// Of all that is sent. `docs/format.md` says how it may change.
@@ -47,6 +48,7 @@ const HOLDERS_PATIENCE: Duration = Duration::from_secs(20);
 /// The holder may be busy with another heir first.
 const HEIRS_PATIENCE: Duration = Duration::from_secs(100);
 const ENDING_TAKES: Duration = Duration::from_secs(10);
+const STOPS: [i32; 3] = [SIGTERM, SIGINT, SIGUSR1];
 const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -167,15 +169,31 @@ pub fn check_that_it_can_be_replaced(mount: &mounts::Mount) -> Result<()> {
 }
 
 /// Until an heir takes over, a signal to stop ends it at once. If that were put off, it would unmount.
-pub struct Candidacy(Arc<AtomicBool>);
+pub struct Candidacy {
+    lasts: Arc<AtomicBool>,
+    files: Vec<PathBuf>,
+}
 
 impl Candidacy {
-    pub fn begin() -> io::Result<Candidacy> {
-        let lasts = Arc::new(AtomicBool::new(true));
-        for signal in [SIGTERM, SIGINT, SIGUSR1] {
-            signal_hook::flag::register_conditional_default(signal, lasts.clone())?;
+    /// The heir's options name these `files`.
+    pub fn begin<'a>(
+        running: &mounts::Mount,
+        files: impl Iterator<Item = &'a Path>,
+    ) -> Result<Candidacy> {
+        let files = files.map(std::path::absolute).collect::<io::Result<_>>()?;
+        let candidacy = Candidacy { lasts: Arc::new(AtomicBool::new(true)), files };
+        for signal in STOPS {
+            signal_hook::flag::register_conditional_default(signal, candidacy.lasts.clone())?;
         }
-        Ok(Candidacy(lasts))
+        candidacy
+            .footing()?
+            .check_that_it_is_off(running.device())
+            .with_context(|| refusal(running))?;
+        Ok(candidacy)
+    }
+
+    fn footing(&self) -> Result<Footing> {
+        Footing::of(self.files.iter().map(PathBuf::as_path))
     }
 }
 
@@ -188,6 +206,9 @@ pub fn take_over(
     options: &mut Options,
 ) -> Result<Mount> {
     let take_over = || {
+        // The store's library has been loaded by now.
+        let footing = candidacy.footing()?;
+        footing.check_that_it_is_off(running.device())?;
         let mut stream = UnixStream::connect(running.socket()).context("it does not listen")?;
         stream.set_read_timeout(Some(HEIRS_PATIENCE))?;
         let (greeting, descriptors): (Greeting, _) = receive(&stream)?;
@@ -203,7 +224,9 @@ pub fn take_over(
         let heir = Heir::new(mountpoint, options.clone(), (greeting.connection, descriptors))?;
         stream.write_all(b"!").context("it has stopped waiting for this process")?;
         let (estate, descriptors) = receive(&stream)?;
-        let last_chance = || candidacy.0.store(false, SeqCst);
+        // The holder stands still. If this waits for it, it loses patience and goes on.
+        footing.check_that_it_is_off(running.device())?;
+        let last_chance = || candidacy.lasts.store(false, SeqCst);
         let mount = heir.take_over(host, (estate, descriptors), last_chance)?;
         background::announce_main_process();
         drop(stream);
@@ -222,6 +245,8 @@ pub struct Door {
     machine: Option<Machine>,
     dialer: Dialer,
     session: SessionId,
+    /// The signal by which this process has been told to stop, or zero.
+    stop: Arc<AtomicUsize>,
 }
 
 impl Door {
@@ -242,7 +267,20 @@ impl Door {
             io::Result::Ok(listener)
         };
         let session = mount.client().session();
-        Door { listener: listen().ok(), holder: mount.holder(), identity, machine, dialer, session }
+        let stop = Arc::<AtomicUsize>::default();
+        for signal in STOPS {
+            signal_hook::flag::register_usize(signal, stop.clone(), signal as usize)
+                .expect("it has a handler already");
+        }
+        Door {
+            listener: listen().ok(),
+            holder: mount.holder(),
+            identity,
+            machine,
+            dialer,
+            session,
+            stop,
+        }
     }
 
     pub async fn next_heir(&self) -> UnixStream {
@@ -274,6 +312,7 @@ impl Door {
             std::process::id() != 1,
             "it is the first process of its container, which would end with it"
         );
+        let process = pidfd_open(socket_peercred(&*heir)?.pid, PidfdFlags::empty())?;
         let (connection, descriptors) = self.holder.name_heir()?;
         let greeting = Greeting {
             identity: self.identity.clone(),
@@ -300,11 +339,21 @@ impl Door {
                 is_heard_within(heir, HOLDERS_PATIENCE);
                 tracing::info!(pause = ?now() - began, stood_still = ?now() - rested, "handed over");
                 crate::logging::flush();
+                // Whoever has told us to stop means the mount, and takes our end for its end.
+                if let Some(signal) = self.stop() {
+                    _ = pidfd_send_signal(&process, signal);
+                    while !is_heard_within(&process, HOLDERS_PATIENCE) {}
+                }
                 baton_store::exit(0)
             }
             sent.map(|()| "the new process has ended, or has been too slow".into())
         };
-        Ok(self.holder.offer(|| !is_heard_within(heir, Duration::ZERO), offer)??)
+        let is_wanted = || self.stop().is_none() && !is_heard_within(heir, Duration::ZERO);
+        Ok(self.holder.offer(is_wanted, offer)??)
+    }
+
+    fn stop(&self) -> Option<Signal> {
+        Signal::from_named_raw(self.stop.load(SeqCst) as i32)
     }
 }
 

@@ -1,0 +1,202 @@
+"""A stop, a restart and a replacement first come to rest, and harm nothing that they need not."""
+import collections, fcntl, itertools, json, mmap, os, shutil, signal, socket, struct, subprocess, time
+from harness import BATON, background, case, child, error_of, get, put, run
+from helpers.constants import PAGE
+from helpers.processes import wait_until
+from helpers.stores import servers, start
+from mounts.mending import lose_appends
+from mounts.replacements import begin_to_replace, end, has_mail, replace, struck
+from mounts.restarts import FRAME, by_up, mounts_at
+
+PROMISE = "D10"
+ONE_SERVER = ("--servers", "1")
+MAPPERS, PAGES = 3, 64
+
+
+def ends_under_mappers(c, how):
+    """Each counts through the pages of its file until it gets SIGBUS, and tells of each store that it has made."""
+    def count(path, told):
+        pages = mmap.mmap(os.open(path, os.O_RDWR), PAGES * PAGE)
+        for number in itertools.count(1):
+            struct.pack_into("Q", pages, number % PAGES * PAGE, number), struct.pack_into("Q", told, 0, number), time.sleep(0.0002)
+
+    for round in range(3):
+        made = {f"/cache-{round}-{it}": mmap.mmap(-1, 8) for it in range(MAPPERS)}
+        for name, told in made.items():
+            put(c.b + name, bytes(PAGES * PAGE)), child(count, c.a + name, told)
+        assert wait_until(lambda: all(struct.unpack("Q", it)[0] > 2 * PAGES for it in made.values()), 90)
+        c.signal("mount-0", how)
+        assert end(c, "mount-0")
+        [os.wait() for _ in made], put(c.b + "/texture", FRAME), by_up(c)
+        for name, told in made.items():
+            saved, last = get(c.b + name), struct.unpack("Q", told)[0]
+            if lost := [it for it in range(last - PAGES + 2, last + 1) if struct.unpack_from("Q", saved, it % PAGES * PAGE)[0] != it]:
+                return f"{len(lost)} of the last stores into a mapping are lost"
+            if error := error_of(get, c.a + name):
+                return f"a file that was mapped gives {error} on the next mount"
+
+
+@case(*ONE_SERVER, bug="L3402")
+def restart_loses_the_stores_of_running_mappers(c):
+    return ends_under_mappers(c, signal.SIGUSR1)
+
+
+@case(*ONE_SERVER, bug="L3402")
+def stop_loses_the_stores_of_running_mappers(c):
+    return ends_under_mappers(c, signal.SIGTERM)
+
+
+@case(*ONE_SERVER, bug="P3401")
+def calls_get_false_errors_while_their_mount_restarts(c):
+    put(c.b + "/texture", FRAME)
+    seen = collections.Counter()
+    calls = [
+        (os.O_RDWR, lambda fd: os.pread(fd, 100, 0)),
+        (os.O_WRONLY, os.fsync),
+        (os.O_WRONLY, lambda fd: os.pwrite(fd, b"y", 0)),
+        (os.O_RDONLY, lambda fd: (fcntl.flock(fd, fcntl.LOCK_SH), fcntl.flock(fd, fcntl.LOCK_UN))),
+    ]
+
+    def work(fd, call):
+        while not (error := error_of(call, fd)):
+            pass
+        seen[error] += 1
+        error_of(os.close, fd)
+
+    for _ in range(6):
+        threads = [background(work, *it) for it in [(os.open(c.a + "/texture", flags), call) for flags, call in calls * 2]]
+        time.sleep(0.3), c.signal("mount-0", signal.SIGUSR1)
+        assert end(c, "mount-0")
+        [it.join() for it in threads], by_up(c)
+    if false := {error: count for error, count in seen.items() if error not in ("ENOTCONN", "ECONNABORTED", "EPERM")}:
+        return f"calls on open files of a mount that ended have got {false}"
+
+
+@case(*ONE_SERVER, "--mounts", "1", bug="P3403", promise="N110")
+def replacement_expires_a_mount_whose_neighbour_was_once_restarted(c):
+    """The node has a /run/baton of its own, since any other mount that starts there would hide the bug."""
+    first, second = c.dir + "/mnt/first", c.dir + "/mnt/second"
+
+    def mount(name, path, *options):
+        process = start(c, name, "mount", servers(c)[0], path, *options)
+        assert wait_until(lambda: c.times_logged(name, "mounted mountpoint="), 90)
+        return process
+
+    def locked():
+        fcntl.flock(fd := os.open(second + "/cache.lock", os.O_WRONLY | os.O_CREAT), fcntl.LOCK_EX)
+        return fd
+
+    assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run/baton") == 0
+    os.mkdir(first), os.mkdir(second), mount("first", first)
+    node = mount("second", second)
+    os.close(locked()), put(first + "/scene", FRAME), time.sleep(1)
+    viewer = os.open(second + "/scene", os.O_RDONLY)
+    node.send_signal(signal.SIGUSR1), node.wait(), mount("restarted", second)
+    os.close(locked()), put(first + "/next", FRAME), time.sleep(1), put(first + "/next", FRAME)
+    error_of(os.close, viewer), time.sleep(3), locked()
+    os.write(frame := os.open(first + "/frame", os.O_WRONLY | os.O_CREAT), b"first half"), time.sleep(1)
+    mount("heir", first, "--replace"), time.sleep(1)
+    if error := error_of(os.write, frame, b"second half") or error_of(os.fsync, frame):
+        return f"after a replacement, a write to a file that was open gives {error}"
+
+
+@case(*ONE_SERVER, "--write-lease", "6s", bug="P3404", promise="none")
+def read_only_open_of_a_replaced_file_fails_across_an_expiry(c):
+    log = os.open(c.dir + "/errors", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+    def publish():
+        for number in range(8):
+            put(c.b + "/draft", b"version"), os.rename(c.b + "/draft", f"{c.b}/asset-{number}")
+
+    def read(path):
+        while True:
+            (error := error_of(lambda: os.close(os.open(path, os.O_RDONLY)))) and os.write(log, error.encode() + b" ")
+
+    publish()
+    readers = [child(read, f"{c.a}/asset-{it % 8}") for it in range(24)]
+    for _ in range(2):
+        os.write(claim := os.open(c.a + "/claim", os.O_WRONLY | os.O_CREAT), b"x"), os.fsync(claim), time.sleep(1)
+        c.expire(lambda: (publish(), time.sleep(2)))
+    [os.kill(it, signal.SIGKILL) for it in readers]
+    if errors := collections.Counter(get(c.dir + "/errors").decode().split()):
+        return f"read-only opens of names that always existed have given {dict(errors)}"
+
+
+@case(*ONE_SERVER, "--write-lease", "12s", bug="P3209", promise="N110")
+def failed_replacement_ends_an_open_file_that_has_no_name(c):
+    put(c.b + "/texture", texture := FRAME * 500)
+    render = os.open(c.a + "/texture", os.O_RDONLY)
+    put(c.b + "/new", b"second version"), os.rename(c.b + "/new", c.b + "/texture"), time.sleep(3)
+    assert begin_to_replace(c, "new", prefix=struck(c, "delay_enter=25s:when=2")).wait() != 0
+    if error := error_of(os.pread, render, 10, len(texture) - 10):
+        return f"a replacement has failed, and a read of an open file that was replaced gives {error}"
+
+
+def is_left_alone(c, heir):
+    """For a new process that could not run without the mount."""
+    has_ended = wait_until(lambda: heir.poll() is not None or not c.is_running("mount-0"), 120)
+    if not has_ended or not c.is_running("mount-0") or heir.returncode == 0:
+        run("umount", "-f", c.a)
+        return "a process that needs the mount has been let replace it, or hangs"
+    return run("ls", c.a) and "a replacement has been refused, and the mount no longer works"
+
+
+def copy_of_the_program(folder):
+    os.makedirs(folder), subprocess.check_call(["strip", "-o", folder + "/baton", BATON])
+    # With all of its pages cached, it gets as far as taking over.
+    assert run("sync", "-f", folder) == 0 and get(folder + "/baton") and run(folder + "/baton", "--version") == 0
+    return ("sh", "-c", 'shift; exec "$0" "$@"', folder + "/baton")
+
+
+@case(*ONE_SERVER, "--mounts", "1", bug="H3207", promise="N110")
+def replacement_that_needs_the_mount_hangs_it(c):
+    """Its program, a library or a file of its options lies there."""
+    os.mkdir(c.a + "/lib"), shutil.copy(next(it for it in get("/proc/self/maps").decode().split() if "/libc.so" in it), c.a + "/lib")
+    tries = [
+        ((), copy_of_the_program(c.a + "/tools")),
+        ((), ("env", f"LD_LIBRARY_PATH={c.a}/lib")),
+        (("--cache-dir", c.a + "/lib/cache"), ()),
+        (("--file-handles", c.a + "/handles"), ()),
+    ]
+    for number, (options, prefix) in enumerate(tries):
+        if symptom := is_left_alone(c, begin_to_replace(c, f"new-{number}", *options, prefix=prefix)):
+            return symptom
+        if not c.times_logged(f"new-{number}", "which lies on that mount"):
+            return f"the refusal does not say why: {get(f'{c.dir}/log/new-{number}.log')}"
+    replace(c)
+
+
+@case(*ONE_SERVER, "--mounts", "1", bug="H3207", promise="N110")
+def replacement_from_an_overlay_of_the_mount_hangs_it(c):
+    *prefix, _ = copy_of_the_program(c.a + "/tools")
+    os.mkdir(empty := c.dir + "/empty"), os.mkdir(tools := c.dir + "/tools")
+    assert run("mount", "-t", "overlay", "-o", f"lowerdir={empty}:{c.a}/tools", "none", tools) == 0
+    return is_left_alone(c, begin_to_replace(c, "new", prefix=(*prefix, tools + "/baton")))
+
+
+@case(*ONE_SERVER, bug="P4361")
+def stop_during_a_replacement_leaves_the_mount_running(c):
+    """A service manager takes the end of the old process for that of the mount, and then takes the network away."""
+    heir = begin_to_replace(c, "new", prefix=struck(c, "delay_enter=3s:when=2"))
+    assert wait_until(lambda: get(c.dir + "/log/strace.log").count(b"recvmsg(") == 2 if os.path.exists(c.dir + "/log/strace.log") else False, 90)
+    assert wait_until(lambda: has_mail(heir.pid) or heir.poll() is not None or c.times_logged("new", "inheriting"), 90)
+    c.signal("mount-0", signal.SIGTERM)
+    assert end(c, "mount-0")
+    if c.times_logged("mount-0", "handed over") and mounts_at(c.a):
+        return "the old process has ended on SIGTERM, and the mount goes on"
+    return not end(c, "new") and "the new process has not ended"
+
+
+@case(*ONE_SERVER, "--write-lease", "6s", bug="W4366", promise="N110")
+def loss_that_is_accepted_during_a_replacement_is_not_listed(c):
+    """The answer is too long for its socket, and is read late, as by a `baton losses` that gets no processor."""
+    os.makedirs(f"{c.a}/{(folder := '/'.join(['d' * 250] * 14))}")
+    names = [f"{folder}/{it}" for it in range(100)]
+    [put(f"{c.a}/{it}", b"") for it in names], lose_appends(c, *names)
+    device, question = os.stat(c.a).st_dev, {"below": list(b"/"), "start": None, "acknowledge": True, "of_others": False}
+    (command := socket.socket(socket.AF_UNIX)).connect(f"\0baton/losses/{os.major(device)}:{os.minor(device)}")
+    command.sendall(json.dumps(question).encode()), command.shutdown(socket.SHUT_WR), command.recv(1, socket.MSG_PEEK)
+    begin_to_replace(c, "new"), wait_until(lambda: not c.is_running("mount-0"), 4)
+    if (listed := command.makefile("rb").read().count(b'"acknowledged"')) < (accepted := c.times_logged("mount-0", "is acknowledged")):
+        return f"{accepted} losses have been accepted, and {listed} listed"
+    assert accepted == len(names) and end(c, "mount-0") and c.is_running("new")
