@@ -41,7 +41,7 @@ We looked for one way that works on all kernels, and found none that is clean. O
 Before Linux 6.5 the first dead mount stays beneath, with its loop device, `fuse-gate` and `fuse-sync-guard`, until the living one is unmounted. That one then detaches it before the unmount returns. If the upper one is dead too, it takes two unmounts.
 
 ## What is left
-An unmount uncovers the directory, as it must. So do `systemctl stop`, `SIGTERM`, and a restart of the unit that systemd makes from a line of fstab.
+An unmount uncovers the directory, as it must. So do `systemctl stop` and `SIGTERM`. [L4363](L4363-restart-of-a-line-of-fstab.md) was the restart of the unit that systemd makes from a line of fstab.
 
 ## Tests
 The eight cases in `mounts/restarts.py`, two of them under Linux 6.1. All fail on release 0.2.1, where restarts by `baton up` hid 116 of 117 frames.

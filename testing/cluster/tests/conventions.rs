@@ -82,11 +82,15 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
 
     let units: Vec<_> = fs::read_dir(root.join("lib/systemd/system")).unwrap().collect();
     assert_eq!(units.len(), 6);
+    let password = scratch.path().join("metrics-password");
+    fs::write(&password, "secret\n").unwrap();
     for unit in units {
         let unit = fs::read_to_string(unit.unwrap().path()).unwrap().replace("%l", "host");
         let unit = unit.replace("%i", "moana");
         let setting = |name| unit.lines().find_map(|line| line.strip_prefix(name)).unwrap();
-        let settings = fs::read_to_string(root.join(setting("EnvironmentFile=/"))).unwrap();
+        let settings =
+            root.join("usr/share/batonfs/settings").join(setting("EnvironmentFile=/etc/baton/"));
+        let settings = fs::read_to_string(settings).unwrap();
         let mut start = Command::new("sh");
         start.args(["-c", &format!("{}{}", root.display(), setting("ExecStart="))]);
         // The port that it names may be in use on this machine.
@@ -99,6 +103,7 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
         start
             .env("STORE", scratch.path())
             .env("SERVERS", "127.0.0.1:1")
+            .env("BATON_METRICS_PASSWORD_FILE", &password)
             .env_remove("BATON_CREDENTIAL");
         let why = refusal(start);
         let expected = match unit.contains("baton keeper") {
