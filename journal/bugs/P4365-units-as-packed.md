@@ -11,4 +11,4 @@ An independent test that followed the manual found these. They are fixed. The ru
 
 `--metrics-open` would have shown the names and sizes of volumes to the whole network. One fixed port would have kept a machine's second mirror from starting, with no alert, so each instance is given its own at its first start.
 
-The cost is a listening port for each unit of a new installation. The cases are the last three in `mounts/systemd.py`.
+The cost is a listening port for each unit of a new installation. The cases are those of P4365 in `mounts/systemd.py`.

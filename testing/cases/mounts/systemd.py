@@ -111,6 +111,24 @@ def restart_of_the_unit_of_a_line_of_fstab_uncovers_the_disk(c):
         return (lost(c, "next") or " /film " in node.do("cat /proc/mounts")) and "a stop of the unit has lost files, or has left the mount"
 
 
+@case(*ONE_NODE, small="1G", bug="L4363", promise="N109")
+def restart_of_a_unit_with_an_escaped_name_uncovers_the_disk(c):
+    with machine(c) as node:
+        install(c, node, build_package(c)), node.write("/etc/fstab", f"{servers(c)[0]} /my-film baton _netdev 0 0\n")
+        node.do("systemctl daemon-reload; systemctl start /my-film")
+        return node.run("systemctl restart /my-film").returncode == 0 and "`systemctl restart` has unmounted it"
+
+
+@case(*ONE_NODE, small="1G", bug="W4367", promise="N33")
+def settings_of_an_instance_with_an_escaped_name_are_ignored(c):
+    assert c.baton("volume", "create", "/moana") == 0
+    with machine(c) as node:
+        install(c, node, build_package(c)), node.write("/etc/baton/mount@my\\x2dfilm.env", f"SERVERS={servers(c)[0]}:/moana\n")
+        if shown := node.do("systemctl start 'baton-mount@my\\x2dfilm'; ls /my-film"):
+            return f"a mount of an empty volume shows {shown}"
+        return not shows(node, "baton_mount", "127.0.0.2:7500/metrics") and "the mount has no metrics"
+
+
 def with_conffiles(c, package):
     """As releases up to 0.3.0 were packed, whose settings had other comments."""
     script = """
