@@ -65,12 +65,23 @@ impl Place {
             ))
         };
         let absolute = |path| std::path::absolute(path).map_err(|_| wrong("a path is empty"));
+        let path = url.split_once('?').map_or(url, |it| it.0);
+        if url.trim() != url || needs_a_last_slash(path) && !path.ends_with('/') {
+            return Err(wrong("it has a space at one end, or a control character"));
+        }
         let (scheme, rest) = url.split_once("://").unwrap_or(("file", url));
         match scheme {
             "file" if url.starts_with("rados:") || url.starts_with("s3:") => {
                 return Err(wrong("a slash is missing"));
             }
-            "file" => return absolute(rest).map(Self::Directory),
+            "file" if rest != url && !rest.starts_with('/') => {
+                return Err(wrong("another host's directory must be mounted first"));
+            }
+            "file" => {
+                let path =
+                    other_meaning(rest).map_or_else(|| absolute(rest), |why| Err(wrong(why)));
+                return path.map(Self::Directory);
+            }
             "rados" | "s3" => {}
             _ => return Err(wrong("unknown scheme")),
         }
@@ -89,6 +100,21 @@ impl Place {
             "rados" => Ok(Self::Pool(PoolUrl { pool: name, namespace: inside, conf })),
             _ => Ok(Self::Bucket(BucketUrl { bucket: name, prefix: inside, conf })),
         }
+    }
+}
+
+/// Only that tells such characters from what an editor has left in a file of settings.
+fn needs_a_last_slash(path: &str) -> bool {
+    path.ends_with(char::is_whitespace) || path.contains(char::is_control)
+}
+
+/// Why a path is more likely meant as something else. With `./` before it, it is only a path.
+fn other_meaning(path: &str) -> Option<&'static str> {
+    let first = path.split('/').next()?;
+    if first.contains(':') || first.starts_with('\\') {
+        Some("another host's directory must be mounted first")
+    } else {
+        first.starts_with(['~', '$']).then_some("no shell has expanded it")
     }
 }
 
@@ -124,10 +150,32 @@ impl fmt::Display for BucketUrl {
 fn tail(inside: &str, conf: &Option<String>) -> String {
     let slash = if inside.is_empty() { "" } else { "/" };
     let option = conf.as_ref().map(|file| format!("?conf={file}")).unwrap_or_default();
-    format!("{slash}{inside}{option}")
+    let last = if needs_a_last_slash(inside) { "/" } else { "" };
+    format!("{slash}{inside}{last}{option}")
 }
 
 /// There an object's name decides which daemons it waits for. Of two stores, this tells of the first.
 pub fn is_rados(url: &str) -> bool {
     url.starts_with("rados://")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l3603_a_place_that_could_mean_two_things_is_refused() {
+        let unclear = "backup01:/vault|root@backup01:vault|[::1]:/vault|file://backup01/vault|file:/vault|~/vault|\
+                       $VAULT/moana|\\\\filer\\vault| /vault|/vault |s3://vault/moana\r|s3://vault\r/moana";
+        for bad in unclear.split('|') {
+            assert!(StoreUrl::parse(bad).is_err(), "{bad:?} is taken");
+            assert!(StoreUrl::parse(&format!("/metadata,data={bad}")).is_err(), "{bad:?} is taken");
+        }
+        for good in
+            ["vault", "./backup01:/vault", "/a:b/~c", "/vault /", "s3://a/b\r/", "file:///vault"]
+        {
+            let url = StoreUrl::parse(good).unwrap();
+            assert_eq!(StoreUrl::parse(&url.to_string()).unwrap(), url);
+        }
+    }
 }
