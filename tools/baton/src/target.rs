@@ -11,8 +11,8 @@ use clap::builder::TypedValueParser;
 use clap::parser::ValueSource;
 use clap::{Arg, Command};
 
-use crate::input;
 use crate::local::{ADMIN, Local};
+use crate::{input, refusal};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -104,7 +104,9 @@ pub async fn connect(
     seeds: &[String],
     credential: Option<&Path>,
 ) -> Result<Dialer, baton_net::Error> {
-    Dialer::connect_with(seeds, credential.map(Credential::read).transpose()?).await
+    let dialer = Dialer::connect_with(seeds, credential.map(Credential::read).transpose()?).await?;
+    refusal::watch(dialer.clone());
+    Ok(dialer)
 }
 
 pub fn server_named(dialer: &Dialer, name: &str) -> anyhow::Result<Server> {
