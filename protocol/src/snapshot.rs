@@ -67,12 +67,15 @@ pub struct Keep {
 impl Keep {
     /// The mean length of a month, which stands for the months of the calendar.
     pub const MONTH: u32 = 2_629_746;
-    pub const PERIODS: [(&str, u32); 5] = [
+    /// The same for years.
+    pub const YEAR: u32 = 12 * Keep::MONTH;
+    pub const PERIODS: [(&str, u32); 6] = [
         ("minutely", 60),
         ("hourly", 3600),
         ("daily", 86_400),
         ("weekly", 7 * 86_400),
         ("monthly", Keep::MONTH),
+        ("yearly", Keep::YEAR),
     ];
 
     /// The name of its snapshot for the period that includes `now`, as in `hourly-2026-03-01T140000Z`.
@@ -81,6 +84,7 @@ impl Keep {
         let date = |it| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(it));
         let start = match self.every {
             Keep::MONTH => format!("{:.7}-01T00:00:00Z", date(seconds).to_string()),
+            Keep::YEAR => format!("{:.4}-01-01T00:00:00Z", date(seconds).to_string()),
             every => date(seconds - seconds % u64::from(every.max(1))).to_string(),
         };
         let name = match Keep::PERIODS.iter().find(|(_, every)| *every == self.every) {
@@ -171,6 +175,9 @@ mod tests {
         };
         assert_eq!(at(58).to_string(), "monthly-1970-02-01T000000Z");
         assert_eq!(at(59).to_string(), "monthly-1970-03-01T000000Z");
+        let late =
+            Keep { every: Keep::YEAR, count: 1 }.name_at(Timestamp(729 * 86_400_000_000_000));
+        assert_eq!(late.to_string(), "yearly-1971-01-01T000000Z");
         assert_eq!(name(20).to_string(), "20s-1970-01-02T010100Z");
     }
 

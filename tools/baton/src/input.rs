@@ -178,7 +178,7 @@ pub fn limit_of_requests(text: &str) -> anyhow::Result<Limit> {
 
 fn time(text: &str, most: Duration) -> anyhow::Result<Duration> {
     ensure!(!has_unit(text, "M"), "write `min` for minutes, or `months`");
-    let time = humantime::parse_duration(text)?;
+    let time = humantime::parse_duration(&text.to_lowercase())?;
     ensure!(time <= most, "it can be {} at most", humantime::format_duration(most));
     Ok(time)
 }

@@ -34,7 +34,7 @@ fn rule(text: &str) -> Result<Keep> {
     let time = input::time_or_forever(period).ok().filter(|it| it.subsec_nanos() == 0);
     let every = named.map(|it| it.1).or(time.and_then(|it| it.as_secs().try_into().ok()));
     let every = every.filter(|it| *it > 0).with_context(|| {
-        format!("`{period}` is not minutely, hourly, daily, weekly, monthly, or a time such as 15min or 30d")
+        format!("`{period}` is not minutely, hourly, daily, weekly, monthly, yearly, or a time such as 15min or 30d")
     })?;
     let count = count.trim().parse::<u64>().ok().filter(|it| *it > 0);
     let count = count.context("keep 1 or more of each period, or write `none` for no schedule")?;
@@ -64,6 +64,7 @@ mod tests {
             ("Hourly = 24, 1w=4", "hourly=24,weekly=4"),
             ("15min=8,90min=2,30d=12", "15min=8,1h30min=2,30days=12"),
             ("Monthly=12", "monthly=12"),
+            ("yearly=3,30D=2", "yearly=3,30days=2"),
             ("off", "none"),
         ] {
             assert_eq!(show(&parse(typed).unwrap()), shown);
