@@ -119,7 +119,26 @@ fn read_whole_with_its_keepers_and_its_mirror(level: Level) -> Cluster {
 
     cluster.baton(&["restore", &format!("{dir}/mirror"), "/restored"]);
     assert_eq!(describe(&root.join("restored")), describe(&root.join("volume/.snapshot/final")));
+    assert_that_its_mirror_goes_on(&cluster, &format!("{dir}/mirror"));
     cluster
+}
+
+/// Its own snapshot has no mark, and is still taken for its own.
+fn assert_that_its_mirror_goes_on(cluster: &Cluster, mirror: &str) {
+    let listed = cluster.json(&["restore", mirror, "--list"]);
+    let old = listed["snapshots"].as_array().unwrap();
+    let own = old.last().unwrap()["name"].as_str().unwrap();
+    let run = cluster.json(&["mirror", "volume", mirror]);
+    assert!(run["incremental"] == true && run["kept"] == old.len() + 1, "{run}");
+    assert!(!cluster.baton(&["snapshot", "list", "volume"]).contains(&format!("{own} ")));
+    assert_eq!(cluster.json(&["restore", mirror, "--verify"])["sound"], true);
+    let root = cluster.mount(0);
+    for (name, like) in
+        [(own, "final"), (run["newest"].as_str().unwrap(), run["newest"].as_str().unwrap())]
+    {
+        cluster.baton(&["restore", &format!("{mirror}@{name}"), &format!("/{name}")]);
+        assert_eq!(describe(&root.join(name)), describe(&root.join("volume/.snapshot").join(like)));
+    }
 }
 
 fn is_read_whole_before_and_after_its_upgrade(level: Level) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::codec::{decode, decode_stored, encode, encode_onto};
+use baton_protocol::codec::{decode, decode_stored, decode_stored_start, encode, encode_onto};
 use baton_protocol::snapshot::{Era, Schedule, Snapshot};
 use baton_protocol::{Id, Name, Timestamp};
 use bytes::Bytes;
@@ -14,9 +14,13 @@ pub const HEAD: &str = "mirror";
 const MAGIC: &[u8] = b"batonfs mirror\n";
 /// A mirror stays at the first until it has a striped directory, which that would take for empty.
 const FIRST_VERSION: u16 = 1;
-const VERSION: u16 = 2;
+const STRIPES_VERSION: u16 = 2;
+/// Only while it has [`Notes`], or snapshots that were not copied in the order of their age.
+const VERSION: u16 = 3;
+/// Room for some 400,000 snapshots.
+pub const HEAD_BYTES_MAX: u64 = 64 << 20;
 /// No node that we write comes near it. It bounds what a forged one can take.
-const NODE_BYTES_MAX: usize = 256 << 20;
+pub const NODE_BYTES_MAX: usize = 256 << 20;
 
 pub type Hash = [u8; blake3::OUT_LEN];
 
@@ -32,7 +36,7 @@ pub struct Head {
     pub source: Source,
     /// Without rules it keeps everything.
     pub keep: Schedule,
-    /// Oldest first.
+    /// In the order in which they were copied.
     pub snapshots: Vec<Kept>,
     pub unfinished: Option<Unfinished>,
     /// The last that was given out. No two swaps name new objects of the same one.
@@ -44,6 +48,20 @@ pub struct Head {
     /// It is stored as the version.
     #[serde(skip)]
     pub has_stripes: bool,
+    /// It is stored after the rest.
+    #[serde(skip)]
+    pub notes: Notes,
+}
+
+/// A kept snapshot is known here by its batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notes {
+    /// The source has gone back to a state without these, so no schedule drops them.
+    pub held: BTreeSet<u64>,
+    /// An operator has accepted that these lack files.
+    pub given_up: BTreeSet<u64>,
+    /// The mirror should have these, and has had no room for them.
+    pub missing: Vec<Taken>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,8 +225,16 @@ pub struct Origin {
 
 impl Head {
     pub fn seal(&self) -> Bytes {
-        let version = if self.has_stripes { VERSION } else { FIRST_VERSION };
+        let is_in_order = self.snapshots.is_sorted_by(|a, b| !b.taken.is_older_than(&a.taken));
+        let version = match (is_in_order && self.notes == Notes::default(), self.has_stripes) {
+            (true, false) => FIRST_VERSION,
+            (true, true) => STRIPES_VERSION,
+            (false, _) => VERSION,
+        };
         let mut object = encode_onto(self, [MAGIC, &version.to_le_bytes()].concat());
+        if version == VERSION {
+            object = encode_onto(&(self.has_stripes, &self.notes), object);
+        }
         object.extend(hash(&object));
         object.into()
     }
@@ -219,9 +245,14 @@ impl Head {
         let rest = covered.strip_prefix(MAGIC).filter(|_| hash(covered) == *sum);
         let (version, head) = rest.and_then(<[u8]>::split_first_chunk).with_context(damaged)?;
         match u16::from_le_bytes(*version) {
-            version @ (FIRST_VERSION | VERSION) => {
+            version @ (FIRST_VERSION | STRIPES_VERSION) => {
                 let head = decode_stored(head).with_context(|| format!("the object `{HEAD}`"))?;
-                Ok(Head { has_stripes: version == VERSION, ..head })
+                Ok(Head { has_stripes: version == STRIPES_VERSION, ..head })
+            }
+            VERSION => {
+                let (head, rest) = decode_stored_start(head).with_context(damaged)?;
+                let (has_stripes, notes) = decode_stored(rest).with_context(damaged)?;
+                Ok(Head { has_stripes, notes, ..head })
             }
             later => bail!(
                 "the mirror is of version {later}, and this program reads {VERSION}; run a newer release"

@@ -8,6 +8,8 @@
 //! |---|---|
 //! | `run` | Claiming the head, and taking snapshots through to it |
 //! | `walk`, `copy` | Reading changes in the order of their keys, and storing the bytes of files |
+//! | `mend` | Whether the source has got back what a snapshot lacks |
+//! | `own`, `record` | Which snapshots a mirror has taken, and whether it is whole. They do no I/O |
 //! | `image`, `verify`, `garbage` | Reading one snapshot, checking objects, and deleting those that nothing uses |
 //! | `tree`, `vault` | The map, and the objects |
 //! | `plan`, `window`, `update`, `keys`, `format` | What to copy and to keep, and what is stored. They do no I/O |
@@ -17,7 +19,10 @@ mod format;
 mod garbage;
 mod image;
 mod keys;
+mod mend;
+mod own;
 mod plan;
+mod record;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -30,6 +35,8 @@ mod window;
 
 pub use format::{Head, Kept, Lost, Source, Taken};
 pub use image::{Image, Stretch};
-pub use run::{Mirror, Options, Progress, Report, Superseded};
+pub use own::Mark;
+pub use record::Shortfall;
+pub use run::{Mirror, Options, Progress, Report, Run, Superseded};
 pub use vault::Vault;
 pub use verify::{Verified, verify};

@@ -3,24 +3,19 @@
 //! The trees follow one another, and an object is in an unbroken run of them. So what only one tree has is what is newer
 //! than the tree before it, and is not in the tree after it.
 
-use baton_protocol::Name;
 use baton_protocol::snapshot::{Era, Schedule};
 
 use crate::format::{Garbage, Head, Kept, Link, Lost, Position, Taken, Unfinished};
+use crate::own::{Mark, Own};
+use crate::record::by_age;
 
-const OWN_PREFIX: &str = "mirror-";
-
-/// The id of the mirror that has taken a snapshot, if one has.
-fn taker(name: &Name) -> Option<u32> {
-    let rest = str::from_utf8(name.as_bytes()).ok()?.strip_prefix(OWN_PREFIX)?;
-    let (id, batch) = rest.split_once('-')?;
-    u32::from_str_radix(id, 16).ok().filter(|_| id.len() == 8 && batch.parse::<u64>().is_ok())
-}
+/// So many of its own snapshots stay in the volume because their copies lack files, and may yet be mended.
+const MENDABLE_MAX: usize = 64;
 
 /// Which of these, oldest first, a schedule keeps: for each rule, the newest of each of its latest periods that have
 /// any. The newest of all stays too, and so does one that a person has taken, for as long as the volume has it.
 fn are_kept(all: &[&Taken], keep: &Schedule, source: &[Taken]) -> Vec<bool> {
-    let is_by_hand = |it: &Taken| !it.is_scheduled && taker(&it.name).is_none();
+    let is_by_hand = |it: &Taken| !it.is_scheduled && Mark::of(&it.name).is_none();
     let stays = |it: &&Taken| keep.0.is_empty() || is_by_hand(it) && source.contains(it);
     let mut kept = Vec::from_iter(all.iter().map(stays));
     kept.last_mut().into_iter().for_each(|it| *it = true);
@@ -33,46 +28,37 @@ fn are_kept(all: &[&Taken], keep: &Schedule, source: &[Taken]) -> Vec<bool> {
 }
 
 impl Head {
-    /// A name for the snapshot that the present run takes.
-    pub fn own_name(&self) -> Name {
-        Name::new(format!("{OWN_PREFIX}{:08x}-{}", self.id, self.batch)).expect("it is plain")
-    }
-
-    fn is_own(&self, snapshot: &Taken) -> bool {
-        taker(&snapshot.name) == Some(self.id)
-    }
-
-    /// The era of the newest kept snapshot, if the source still has that. Only then can it tell what has changed.
+    /// The era of the snapshot that was copied last, if the source still has that. Only then can it tell what has changed.
     pub fn base(&self, source: &[Taken]) -> Option<Era> {
         self.snapshots.last().filter(|it| source.contains(&it.taken)).map(|it| it.taken.era)
     }
 
-    /// What the newest kept snapshot lacks, if anything.
-    pub fn lost(&self) -> Option<&Lost> {
-        self.snapshots.last().map(|it| &it.lost).filter(|it| !it.files.is_empty())
+    /// The snapshots of the source that the schedule keeps, and that the mirror has no copy of or is to copy `again`.
+    /// Oldest first. One of its own that a newer copy has overtaken is not among them, nor are those of other mirrors.
+    pub fn owed(&self, source: &[Taken], own: &Own, again: &[Taken]) -> Vec<Taken> {
+        let newest = self.newest().map(|it| &it.taken);
+        let is_overtaken = |it| own.has(it) && newest.is_some_and(|new| it.is_older_than(new));
+        let new = source.iter().filter(|it| !self.has(it) && !own.is_another_mirrors(it));
+        let new = Vec::from_iter(new.filter(|it| !is_overtaken(it)));
+        let all = by_age(self.snapshots.iter().map(|it| &it.taken).chain(new.clone()), |it| it);
+        let kept = all.iter().zip(are_kept(&all, &self.keep, source)).filter(|it| it.1);
+        let is_owed = |it: &&Taken| new.contains(it) || again.contains(it) && source.contains(it);
+        kept.map(|it| *it.0).filter(is_owed).cloned().collect()
     }
 
-    /// The snapshots that follow the newest kept one, but for those of other mirrors.
-    fn newer<'a>(&self, source: &'a [Taken]) -> Vec<&'a Taken> {
-        let is_newer = |it: &Taken| match (self.base(source), self.snapshots.last()) {
-            (Some(base), _) => it.era > base,
-            (None, Some(newest)) if !self.is_own(it) => it.at > newest.taken.at,
-            // A clock may have gone back.
-            (None, _) => self.snapshots.iter().all(|kept| kept.taken != *it),
-        };
-        let is_foreign = |it: &Taken| taker(&it.name).is_some_and(|id| id != self.id);
-        source.iter().filter(|it| is_newer(it) && !is_foreign(it)).collect()
-    }
-
-    /// Whether an earlier run has taken a snapshot, and has not got to its end.
-    pub fn lacks_an_own(&self, source: &[Taken]) -> bool {
-        self.newer(source).into_iter().any(|it| self.is_own(it))
-    }
-
-    /// Those of its own snapshots in the source that no run will need again.
-    pub fn spent<'a>(&self, source: &'a [Taken]) -> Vec<&'a Taken> {
-        let base = self.base(source);
-        source.iter().filter(|it| self.is_own(it) && Some(it.era) < base).collect()
+    /// Those of its own snapshots in the source that no run will need again. The newest stays for its mark.
+    pub fn spent<'a>(&self, source: &'a [Taken], own: &Own, unfit: &[Taken]) -> Vec<&'a Taken> {
+        let lacking = self.snapshots.iter().filter(|it| self.falls_short(it)).map(|it| &it.taken);
+        let mendable = lacking.filter(|it| own.has(it) && source.contains(it)).take(MENDABLE_MAX);
+        let owed = self.owed(source, own, &[]);
+        let needed = Vec::from_iter(
+            mendable
+                .chain(owed.iter().filter(|it| !unfit.contains(it)))
+                .chain(self.snapshots.last().map(|it| &it.taken))
+                .chain(self.unfinished.as_ref().map(|it| &it.taken))
+                .chain(source.iter().rfind(|it| own.has(it))),
+        );
+        source.iter().filter(|it| own.has(it) && !needed.contains(it)).collect()
     }
 
     /// Whether the source can still tell the rest of what is being copied.
@@ -82,25 +68,21 @@ impl Head {
         })
     }
 
-    /// Makes `unfinished` the next snapshot to copy. Returns false if there is none.
-    pub fn choose(&mut self, source: &[Taken]) -> bool {
+    /// Makes `unfinished` the next of the `wanted` snapshots. Returns false if there is none.
+    pub fn choose(&mut self, source: &[Taken], wanted: &[Taken]) -> bool {
         if self.can_go_on(source) {
             return true;
         }
-        let newer = self.newer(source);
-        let all = Vec::from_iter(self.snapshots.iter().map(|it| &it.taken).chain(newer.clone()));
-        let kept = are_kept(&all, &self.keep, source).split_off(self.snapshots.len());
-        let wanted = newer.into_iter().zip(kept).filter_map(|(it, kept)| kept.then_some(it));
         // Only a whole copy tries again what is lost and not listed.
-        let is_incremental =
-            self.base(source).is_some() && self.lost().is_none_or(|it| !it.has_more);
-        let wanted = Vec::from_iter(wanted);
+        let is_listed = self.snapshots.last().is_some_and(|it| !it.lost.has_more);
+        let base = self.base(source).filter(|_| is_listed);
         // A whole copy has just outlasted one snapshot of the schedule, and would outlast the next.
-        let is_slow = self.unfinished.is_some() && !is_incremental;
+        let is_slow = self.unfinished.is_some() && base.is_none();
         let lasting = wanted.iter().find(|it| !it.is_scheduled).or(wanted.last());
-        let Some(&taken) = (if is_slow { lasting } else { wanted.first() }) else { return false };
+        let Some(taken) = (if is_slow { lasting } else { wanted.first() }) else { return false };
+        let is_incremental = base.is_some_and(|era| era < taken.era);
         if is_incremental {
-            self.supersede_unfinished(None);
+            self.abandon_unfinished();
         }
         let newest = self.snapshots.last().map(|it| it.root);
         let root = self.unfinished.as_ref().map_or(newest, |it| it.root);
@@ -119,6 +101,10 @@ impl Head {
         self.snapshots[..snapshots].last().map_or(0, |it| it.batch + 1)
     }
 
+    pub fn abandon_unfinished(&mut self) {
+        self.supersede_unfinished(None);
+    }
+
     fn supersede_unfinished(&mut self, successor: Option<Link>) -> Option<Unfinished> {
         let (old, first_batch) =
             (self.unfinished.take()?, self.first_batch_after(self.snapshots.len()));
@@ -131,14 +117,35 @@ impl Head {
         let old = self.supersede_unfinished(Some(root)).expect("something was being copied");
         match next {
             Some(next) => self.unfinished = Some(Unfinished { root: Some(root), next, ..old }),
-            None => self.snapshots.push(Kept {
-                taken: old.taken,
-                root,
-                batch: self.batch,
-                lost: old.lost,
-            }),
+            None => self.add(Kept { taken: old.taken, root, batch: self.batch, lost: old.lost }),
         }
         self.batch += 1;
+    }
+
+    /// A second copy of a snapshot replaces the first only if it has every file that the first has.
+    fn add(&mut self, new: Kept) {
+        let first = self.snapshots.iter().position(|it| it.taken == new.taken);
+        let worse = first.map(|at| {
+            let (old, new) = (&self.snapshots[at].lost, &new.lost);
+            let is_better = !new.has_more && new.files.is_subset(&old.files);
+            if is_better { at } else { self.snapshots.len() }
+        });
+        self.snapshots.push(new);
+        if let Some(at) = worse {
+            self.remove(at);
+        }
+    }
+
+    fn remove(&mut self, at: usize) -> Taken {
+        let Kept { taken, root, batch, .. } = self.snapshots.remove(at);
+        let (first_batch, successor) = (self.first_batch_after(at), self.snapshots.get(at));
+        self.garbage.push(Garbage::Tree {
+            root,
+            first_batch,
+            successor: successor.map(|it| it.root),
+        });
+        self.notes.given_up.remove(&batch);
+        taken
     }
 
     /// Takes the head from whoever has it.
@@ -147,36 +154,47 @@ impl Head {
         self.batch += 1;
     }
 
-    /// Returns those that the schedule has dropped. While the newest lacks a file, an older one may have its last
-    /// good version, so all stay.
+    /// For when the source has gone back to an older state. What it lacks may be nowhere else.
+    pub fn hold(&mut self, source: &[Taken]) {
+        let only_here = self.snapshots.iter().filter(|it| !source.contains(&it.taken));
+        self.notes.held.extend(only_here.map(|it| it.batch));
+    }
+
+    /// Whether the source uses its eras again, as one does whose store has been put back.
+    pub fn has_gone_back(&self, source: &[Taken]) -> bool {
+        let newest = self.newest().map(|it| &it.taken).filter(|it| !source.contains(it));
+        newest.is_some_and(|old| source.iter().any(|it| it.era <= old.era && it.at > old.at))
+    }
+
+    /// From now on the schedule alone decides about this one, and what it lacks fails no run.
+    pub fn give_up(&mut self, kept: &Kept) {
+        self.notes.held.remove(&kept.batch);
+        self.notes.given_up.extend((!kept.is_whole()).then_some(kept.batch));
+    }
+
+    /// Returns those that the schedule has dropped. While one that stays lacks a file, any older one may have the last
+    /// whole version of that, so all of those stay too.
     pub fn expire(&mut self, source: &[Taken]) -> Vec<Taken> {
-        if self.lost().is_some() {
-            return Vec::new();
+        let all = self.by_age();
+        let mut kept =
+            are_kept(&Vec::from_iter(all.iter().map(|it| &it.taken)), &self.keep, source);
+        // The next copy begins with the tree of the last.
+        let last = self.snapshots.last().map(|it| it.batch);
+        for (it, is_kept) in all.iter().zip(&mut kept) {
+            *is_kept |= self.is_held(it) || Some(it.batch) == last;
         }
-        let all = Vec::from_iter(self.snapshots.iter().map(|it| &it.taken));
-        let (mut at, mut expired) = (0, Vec::new());
-        for is_kept in are_kept(&all, &self.keep, source) {
-            if is_kept {
-                at += 1;
-                continue;
-            }
-            let Kept { taken, root, .. } = self.snapshots.remove(at);
-            let successor = Some(self.snapshots[at].root);
-            self.garbage.push(Garbage::Tree {
-                root,
-                first_batch: self.first_batch_after(at),
-                successor,
-            });
-            expired.push(taken);
-        }
-        expired
+        let lacking = all.iter().zip(&kept).rposition(|(it, kept)| *kept && self.falls_short(it));
+        let dropped = all.iter().zip(kept).skip(lacking.unwrap_or(0)).filter(|it| !it.1);
+        let dropped = Vec::from_iter(dropped.map(|it| it.0.batch));
+        let remove = |batch| self.remove(self.snapshots.partition_point(|it| it.batch < batch));
+        dropped.into_iter().map(remove).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::Timestamp;
     use baton_protocol::snapshot::Keep;
+    use baton_protocol::{Ino, Name, Timestamp};
 
     use super::*;
     use crate::format::Address;
@@ -187,6 +205,22 @@ mod tests {
         Taken { name: Name::new(name).unwrap(), era: Era(minute), at, is_scheduled, unflushed: 0 }
     }
 
+    fn own(minute: u32) -> Taken {
+        taken(&Mark::new(empty_head().id, "here").name(minute.into()).to_string(), minute)
+    }
+
+    /// It lacks the files with these numbers.
+    fn copy_lacking(head: &mut Head, snapshot: &Taken, files: &[u64]) {
+        assert!(head.choose(&[], std::slice::from_ref(snapshot)));
+        let lost = &mut head.unfinished.as_mut().unwrap().lost;
+        files.iter().for_each(|it| lost.add(head.source.volume.file(Ino(*it))));
+        copy(head, None);
+    }
+
+    fn daily_head() -> Head {
+        Head { keep: Schedule(vec![Keep { every: 86_400, count: 1 }]), ..empty_head() }
+    }
+
     fn copy(head: &mut Head, next: Option<Position>) {
         head.advance(
             Link { address: Address { batch: head.batch, number: 0 }, hash: [0; 32] },
@@ -195,7 +229,8 @@ mod tests {
     }
 
     fn chosen(head: &mut Head, source: &[Taken]) -> Option<(u32, bool)> {
-        let unfinished = head.choose(source).then(|| head.unfinished.clone())?;
+        let wanted = head.owed(source, &Own::new(head, "here", source), &[]);
+        let unfinished = head.choose(source, &wanted).then(|| head.unfinished.clone())?;
         unfinished.map(|it| (it.taken.era.0, it.is_incremental))
     }
 
@@ -218,23 +253,67 @@ mod tests {
     #[test]
     fn a_copy_is_incremental_only_while_the_source_has_the_newest_kept_snapshot() {
         let mut head = empty_head();
-        let own = |minute| taken(&format!("mirror-{:08x}-{minute}", empty_head().id), minute);
-        let foreign = taken("mirror-0000ffff-1", 3);
+        let foreign = taken(&Mark::new(0xffff, "there").name(1).to_string(), 3);
         let source = [taken("hourly", 1), taken("hourly", 2), foreign, own(4), taken("hourly", 5)];
         let halfway = Some(Position::File { home: head.source.volume, serial: 9 });
         assert_eq!(chosen(&mut head, &source), Some((1, false)));
         copy(&mut head, halfway);
-        assert!(head.choose(&source) && head.unfinished.as_ref().map(|it| it.next) == halfway);
+        assert!(head.choose(&source, &[]) && head.unfinished.as_ref().map(|it| it.next) == halfway);
         // What it has copied of a snapshot that has gone is where the next one starts from.
         assert_eq!(chosen(&mut head, &source[1..]), Some((4, false)));
         assert!(head.unfinished.as_ref().unwrap().root.is_some() && head.garbage.is_empty());
         copy(&mut head, None);
-        assert_eq!(chosen(&mut head.clone(), &source), Some((5, true)));
+        assert_eq!(chosen(&mut head.clone(), &source[2..]), Some((5, true)));
         assert_eq!(chosen(&mut head.clone(), &source[4..]), Some((5, false)));
         // The same era of an adopted file system.
         let other = Taken { at: Timestamp(1), ..own(4) };
         assert_eq!(chosen(&mut head.clone(), &[other]), Some((4, false)));
-        assert_eq!(chosen(&mut head, &source[..4]), None);
-        assert_eq!(head.spent(&[own(1), source[2].clone(), own(4), own(6)]), [&own(1)]);
+        assert_eq!(chosen(&mut head, &source[2..4]), None);
+        // One that it has passed over is still owed.
+        assert_eq!(chosen(&mut head.clone(), &source[1..]), Some((2, false)));
+        let source = [own(1), source[2].clone(), own(4), own(6)];
+        assert_eq!(head.spent(&source, &Own::new(&head, "here", &source), &[]), [&own(1)]);
+    }
+
+    #[test]
+    fn l3302_a_second_copy_replaces_the_first_only_if_it_has_all_that_the_first_has() {
+        let (mut head, by_hand) = (empty_head(), taken("final", 1));
+        copy_lacking(&mut head, &by_hand, &[7, 8]);
+        copy_lacking(&mut head, &own(2), &[]);
+        let lost = |head: &Head| Vec::from_iter(head.by_age().iter().map(|it| it.lost.files.len()));
+        for (files, left) in [(&[9][..], 2), (&[8], 1), (&[], 0)] {
+            assert_eq!(head.shortfalls().len(), 1);
+            copy_lacking(&mut head, &by_hand, files);
+            assert_eq!(lost(&head), [left, 0]);
+        }
+        assert!(head.shortfalls().is_empty() && head.newest().unwrap().taken == own(2));
+        assert_eq!(Head::unseal(&head.seal()).unwrap(), head);
+    }
+
+    #[test]
+    fn l3311_nothing_expires_that_is_older_than_a_snapshot_which_lacks_a_file() {
+        let (mut head, source) = (daily_head(), [taken("final", 2)]);
+        for (it, lost) in [(&own(1), &[][..]), (&source[0], &[7]), (&own(3), &[]), (&own(4), &[])] {
+            copy_lacking(&mut head, it, lost);
+        }
+        assert_eq!(head.expire(&source), [own(3)]);
+        head.give_up(&head.snapshots[1].clone());
+        assert!(head.shortfalls().is_empty());
+        assert_eq!(head.expire(&source), [own(1)]);
+    }
+
+    #[test]
+    fn l3311_what_a_source_that_has_gone_back_lacks_stays_until_it_is_given_up() {
+        let mut head = daily_head();
+        [own(1), taken("final", 2), own(3)].iter().for_each(|it| copy_lacking(&mut head, it, &[]));
+        let source = [own(1), Taken { era: Era(2), ..own(9) }];
+        assert!(head.has_gone_back(&source) && !head.has_gone_back(&[own(9)]));
+        head.hold(&source);
+        copy_lacking(&mut head, &source[1], &[]);
+        let mut head = Head::unseal(&head.seal()).unwrap();
+        assert!(!head.has_gone_back(&source));
+        assert_eq!(head.expire(&source), [own(1)]);
+        head.give_up(&head.snapshots[0].clone());
+        assert_eq!(head.expire(&source), [taken("final", 2)]);
     }
 }

@@ -17,19 +17,28 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::copy::{Copier, Filled};
-use crate::format::{Garbage, Head, Source, Taken};
+use crate::format::{Garbage, Head, Kept, Source, Taken};
+use crate::own::Own;
 use crate::tree::Tree;
-use crate::vault::{Batch, Vault};
+use crate::vault::{Batch, Full, Vault};
 use crate::walk::{Base, Walk};
-use crate::{garbage, keys};
+use crate::{garbage, keys, mend};
 
 /// A run that is killed loses one batch. The first is short, so that even short runs get on.
 const BATCH_TIME: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(10);
 const PORTIONS_QUEUED: usize = 32;
+/// How often a run takes its snapshot, if somebody deletes that before it is copied.
+const TAKES: usize = 3;
 
 #[derive(Clone)]
 pub struct Options {
     pub source: Source,
+    /// The mirror's URL, in the spelling that the marks of its snapshots are made from.
+    pub place: String,
+    /// The mirror that must be there. Only without one is a mirror begun in an empty store.
+    pub id: Option<u32>,
+    /// An operator gives these up: they may lack files, and they expire as any other.
+    pub given_up: Vec<Kept>,
     /// Replaces the mirror's schedule.
     pub keep: Option<Schedule>,
     /// Otherwise it copies only the snapshots that others take.
@@ -69,32 +78,22 @@ pub struct Mirror {
     pub progress: Arc<Progress>,
 }
 
-struct Run<'a> {
+pub struct Run<'a> {
     mirror: &'a Mirror,
     head: Head,
     version: Version,
     /// The batch that it is writing, and has not yet tried to name in a swap.
     unnamed: Option<u64>,
+    own: Own,
+    /// The snapshots that it has had no room for.
+    unfit: Vec<Taken>,
     report: Report,
 }
 
 impl Mirror {
-    /// `now` is noted in a mirror that is new.
-    pub async fn run(&self, now: Timestamp) -> Result<Report> {
-        let mut run = self.claim(now).await?;
-        let Err(error) = run.bring_up_to_date().await else { return Ok(run.report) };
-        // A successor sweeps this batch too, but may have done so before its last objects were written.
-        if let Some(batch) = run.unnamed {
-            drop(garbage::collect(&self.vault, &Garbage::Batch(batch)).await);
-        }
-        match run.is_superseded().await {
-            Ok(true) => bail!(Superseded),
-            _ => Err(error),
-        }
-    }
-
-    async fn claim(&self, now: Timestamp) -> Result<Run<'_>> {
-        let Options { source, keep, is_adopted, .. } = &self.options;
+    /// Takes the head from whichever run has it. `now` is noted in a mirror that is new.
+    pub async fn claim(&self, now: Timestamp) -> Result<Run<'_>> {
+        let Options { source, keep, is_adopted, id, place, given_up, .. } = &self.options;
         loop {
             let (mut head, version) = match self.vault.head_and_version().await? {
                 Some((head, version)) => (head, Some(version)),
@@ -106,6 +105,7 @@ impl Mirror {
                     ),
                 },
             };
+            ensure!(id.is_none_or(|id| id == head.id), "the mirror that was there has gone");
             let its = &head.source;
             let is_alike = (its.volume, &its.name) == (source.volume, &source.name);
             ensure!(
@@ -123,6 +123,11 @@ impl Mirror {
                     ""
                 }
             );
+            let snapshots = self.snapshots().await?;
+            if its != source {
+                head.hold(&snapshots);
+            }
+            given_up.iter().for_each(|it| head.give_up(it));
             head.source = source.clone();
             head.keep = keep.clone().unwrap_or(head.keep);
             head.claim(fastrand::u64(..));
@@ -130,6 +135,8 @@ impl Mirror {
                 *self.progress.head.lock() = Some(head.clone());
                 return Ok(Run {
                     mirror: self,
+                    own: Own::new(&head, place, &snapshots),
+                    unfit: Vec::new(),
                     head,
                     version,
                     unnamed: None,
@@ -159,62 +166,155 @@ impl Head {
             runner,
             garbage,
             has_stripes: false,
+            notes: Default::default(),
         }
     }
 }
 
 impl Run<'_> {
+    pub fn mirror_id(&self) -> u32 {
+        self.head.id
+    }
+
+    /// Does all that it can. Whether the mirror is then whole, [`Head::shortfalls`] tells.
+    pub async fn finish(mut self) -> Result<Report> {
+        let Err(error) = self.bring_up_to_date().await else { return Ok(self.report) };
+        // A successor sweeps this batch too, but may have done so before its last objects were written.
+        if let Some(batch) = self.unnamed {
+            drop(garbage::collect(&self.mirror.vault, &Garbage::Batch(batch)).await);
+        }
+        match self.is_superseded().await {
+            Ok(true) => bail!(Superseded),
+            _ => Err(error),
+        }
+    }
+
     async fn bring_up_to_date(&mut self) -> Result<()> {
-        let Mirror { client, options, .. } = self.mirror;
-        // A full store gets its room first.
-        self.expire().await?;
+        // Whatever is listed already was listed by a swap.
+        self.collect().await?;
         let source = self.mirror.snapshots().await?;
         self.report.has_resumed = self.head.can_go_on(&source);
-        if options.takes_snapshots {
-            // So runs that keep failing do not pile up snapshots.
-            if self.head.lacks_an_own(&source) {
-                self.catch_up().await?;
-            }
-            let taken = client.create_snapshot(options.source.volume, self.head.own_name()).await;
-            taken.context("cannot take a snapshot")?;
+        // A full store gets its room first. Without the base, only a new snapshot shows whether the source has gone back.
+        if self.head.base(&source).is_some() {
+            self.expire().await?;
         }
-        self.catch_up().await?;
-        if options.takes_snapshots {
-            for spent in self.head.spent(&self.mirror.snapshots().await?) {
-                match client.delete_snapshot(options.source.volume, spent.name.clone()).await {
-                    Err(error) if error.is_not_found() => {}
-                    deleted => deleted.with_context(|| format!("cannot delete @{}", spent.name))?,
-                }
-            }
-        }
+        let source = match self.mirror.options.takes_snapshots {
+            true => self.copy_the_present(source).await?,
+            false => self.catch_up(source, true).await?,
+        };
+        self.head.notes.missing = self.head.owed(&source, &self.own, &[]);
         self.head.runner = None;
         self.swap().await
     }
 
+    /// Succeeds only once it has copied a snapshot that is no older than the run.
+    async fn copy_the_present(&mut self, source: Vec<Taken>) -> Result<Vec<Taken>> {
+        let Mirror { client, options, .. } = self.mirror;
+        // So runs that keep failing do not pile up snapshots.
+        if self.head.owed(&source, &self.own, &[]).iter().any(|it| self.own.has(it)) {
+            self.catch_up(source, false).await?;
+        }
+        for _ in 0..TAKES {
+            let name = self.own.mark.name(self.head.batch);
+            let taken = client.create_snapshot(options.source.volume, name.clone()).await;
+            taken.context("cannot take a snapshot")?;
+            self.delete_spent().await?;
+            let source = self.mirror.snapshots().await?;
+            let era = source.iter().find(|it| it.name == name).map(|it| it.era);
+            let left = self.catch_up(source, true).await?;
+            if era.is_some_and(|era| self.report.copied.iter().any(|it| it.era >= era)) {
+                self.delete_spent().await?;
+                return Ok(left);
+            }
+            self.begin_another_batch().await?;
+        }
+        bail!("it has taken {TAKES} snapshots, and each was deleted before it could be copied")
+    }
+
+    async fn delete_spent(&self) -> Result<()> {
+        let Mirror { client, options, .. } = self.mirror;
+        for spent in self.head.spent(&self.mirror.snapshots().await?, &self.own, &self.unfit) {
+            match client.delete_snapshot(options.source.volume, spent.name.clone()).await {
+                Err(error) if error.is_not_found() => {}
+                deleted => deleted.with_context(|| format!("cannot delete @{}", spent.name))?,
+            }
+        }
+        Ok(())
+    }
+
     async fn expire(&mut self) -> Result<()> {
-        // Whatever is listed already was listed by a swap.
-        self.collect().await?;
-        let expired = self.head.expire(&self.mirror.snapshots().await?);
-        if !expired.is_empty() {
+        let (source, before) = (self.mirror.snapshots().await?, self.head.notes.held.len());
+        if self.head.has_gone_back(&source) {
+            self.head.hold(&source);
+        }
+        let expired = self.head.expire(&source);
+        if !expired.is_empty() || self.head.notes.held.len() > before {
             self.swap().await?;
             self.report.expired.extend(expired);
         }
         self.collect().await
     }
 
-    /// Copies the snapshots that the source has now. Any may be deleted meanwhile.
-    async fn catch_up(&mut self) -> Result<()> {
-        let mut source = self.mirror.snapshots().await?;
-        while self.head.choose(&source) {
+    /// Also frees what the present batch has written, and all other garbage.
+    async fn begin_another_batch(&mut self) -> Result<()> {
+        self.head.claim(fastrand::u64(..));
+        self.swap().await?;
+        self.collect().await
+    }
+
+    /// The kept snapshots that lack files which the source has got back.
+    async fn mendable(&self, source: &[Taken]) -> Result<Vec<Taken>> {
+        let (Mirror { client, vault, .. }, mut mendable) = (self.mirror, Vec::new());
+        let lacking = self.head.snapshots.iter().filter(|it| self.head.falls_short(it));
+        for kept in lacking.filter(|it| source.contains(&it.taken)) {
+            match mend::is_worth_a_copy(client, vault, kept).await {
+                Err(_) if !self.mirror.snapshots().await?.contains(&kept.taken) => {}
+                is_worth_it => mendable.extend(is_worth_it?.then(|| kept.taken.clone())),
+            }
+        }
+        Ok(mendable)
+    }
+
+    /// Copies what the mirror is owed of these snapshots, and returns those that have not been deleted meanwhile.
+    /// `is_last` says that the run will take no other.
+    async fn catch_up(&mut self, mut source: Vec<Taken>, is_last: bool) -> Result<Vec<Taken>> {
+        let mut again = if is_last { self.mendable(&source).await? } else { Vec::new() };
+        loop {
+            let mut wanted = self.head.owed(&source, &self.own, &again);
+            wanted.retain(|it| !self.unfit.contains(it));
+            let goes_on = self.head.can_go_on(&source);
+            if !goes_on && wanted.is_empty() {
+                return Ok(source);
+            }
+            self.expire().await?;
+            let has_leftovers = !goes_on && self.head.unfinished.is_some();
+            self.head.choose(&source, &wanted);
+            if has_leftovers {
+                self.begin_another_batch().await?;
+            }
+            let chosen = self.head.unfinished.clone().expect("one was chosen");
             let outcome = self.copy(&source).await;
             let left = self.mirror.snapshots().await?;
             source.retain(|it| left.contains(it));
+            let is_the_only_hope = is_last && wanted.iter().all(|it| it.era <= chosen.taken.era);
+            // What was copied of a snapshot that has gone may be what fills the store.
+            let may_fit_alone = has_leftovers && !chosen.is_incremental;
             match outcome {
-                Ok(()) => self.expire().await?,
+                Ok(()) => {
+                    again.retain(|it| *it != chosen.taken);
+                    self.expire().await?
+                }
                 Err(error) if error.is::<Error>() && !self.head.can_go_on(&source) => {
-                    self.head.claim(fastrand::u64(..));
-                    self.swap().await?;
-                    self.collect().await?;
+                    self.begin_another_batch().await?
+                }
+                // One that does not fit must not keep newer ones out.
+                Err(error) if error.is::<Full>() && (may_fit_alone || !is_the_only_hope) => {
+                    self.unfit.extend((!may_fit_alone).then_some(chosen.taken));
+                    self.head.abandon_unfinished();
+                    self.begin_another_batch().await?
+                }
+                Err(error) if error.is::<Full>() => {
+                    return Err(error.context(format!("@{} does not fit", chosen.taken.name)));
                 }
                 Err(error) => match error.downcast_ref() {
                     Some(Error::BadAnswer | Error::Refused(Refusal::Stale)) => {
@@ -224,7 +324,6 @@ impl Run<'_> {
                 },
             }
         }
-        Ok(())
     }
 
     /// Brings the unfinished snapshot to its end.

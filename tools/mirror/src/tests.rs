@@ -10,7 +10,7 @@ use baton_store::Store;
 use bytes::Bytes;
 use futures::TryStreamExt;
 
-use crate::format::{Address, HEAD, Head, Item, Link, Node, Piece, Position, Source, Taken};
+use crate::format::{Address, HEAD, Head, Item, Link, Node, Notes, Piece, Position, Source, Taken};
 use crate::keys::{self, Prefix};
 use crate::tree::Tree;
 use crate::update::Updates;
@@ -32,6 +32,7 @@ fn the_format_of_mirrors_is_frozen() {
         [home.directory(), home.name(NameHash(3)), home.file(4), home.window(4, 5), home.born(6)];
     Format::default()
         .root::<Head>("head")
+        .root::<(bool, Notes)>("notes")
         .root::<Node>("node")
         .root::<stored::Inode>("inode")
         .root::<(Name, Entry)>("name")
@@ -62,7 +63,7 @@ fn a_head_that_is_damaged_is_told_from_one_that_is_newer() {
     let sealed = striped.seal();
     assert_eq!((sealed[15], Head::unseal(&sealed).unwrap()), (2, striped));
     let mut newer = sealed[..sealed.len() - 32].to_vec();
-    newer[15] += 1;
+    newer[15] = 4;
     newer.extend(crate::format::hash(&newer));
     assert!(Head::unseal(&newer).unwrap_err().to_string().contains("newer release"));
 }
@@ -125,7 +126,7 @@ async fn the_store_has_exactly_the_objects_of_the_snapshots_that_are_kept() {
             model = source.first().map_or(model, |it| Model::clone(&models[&it.era]));
             source.push(Taken { name, era: Era(era), at, is_scheduled: true, unflushed: 0 });
         }
-        assert!(head.choose(&source));
+        assert!(head.choose(&source, &source[source.len() - 1..]));
         let (batch, mut changed) = (Batch::new(vault.clone(), head.batch), model.clone());
         let tree = Tree { vault: &vault, root: head.unfinished.as_ref().unwrap().root };
         let updates = random_updates(&mut dice, &batch, &mut changed).await;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_mirror::{Head, Image, Kept, Stretch, Vault, Verified};
+use baton_mirror::{Head, Image, Kept, Shortfall, Stretch, Vault, Verified};
 use baton_protocol::{Id, Name, NameHash, WINDOW};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,8 +18,9 @@ use tokio::runtime::Handle;
 
 use super::import::source::{Attrs, Data, Directory, Item, Listing, Version};
 use super::import::{self, Copying, Source, lone};
+use crate::mirror::{Address, verdict};
 use crate::output::{self, Output, bytes, count, table, time};
-use crate::{mirror, schedule, snapshot};
+use crate::{schedule, snapshot};
 
 /// So many names are put into the order of their inodes, so that a huge directory does not read a leaf for each.
 const LISTED_AT_ONCE: usize = 1 << 16;
@@ -34,7 +35,7 @@ const LISTED_AT_ONCE: usize = 1 << 16;
     baton restore s3://vault/moana /moana/shot010 --only shot010")]
 #[command(mut_arg("one_file_system", |it| it.hide(true)))]
 pub struct Args {
-    /// The mirror, and a snapshot's name or the time that --list shows. Without one, the newest
+    /// The mirror, and a snapshot's name or the time that --list shows. Without one, the newest. A path after it is as --only
     #[arg(value_name = "URL[@SNAPSHOT]")]
     mirror: String,
     /// What becomes its copy: from the file system's root, or inside one of this machine's mounts
@@ -54,38 +55,34 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let typed = args.mirror.trim_end_matches('/');
-    let parts =
-        typed.rsplit_once('@').filter(|it| !it.1.contains('/') && !Path::new(typed).is_dir());
-    let (url, wanted) = parts.map_or((&*args.mirror, None), |(url, name)| (url, Some(name)));
-    let none = || format!("{url} is no mirror; `baton mirror` makes one");
-    let place = baton_store::absolute_url(url)?;
-    ensure!(!place.starts_with('/') || baton_store::is_directory_store(place.as_ref()), none());
-    let vault = Vault::new(baton_store::open(url).await?);
-    let head = vault.head().await.with_context(|| url.to_owned())?.with_context(none)?;
+    let Address { url, vault, head, snapshot: named, path: inside } =
+        Address::find(&args.mirror).await?;
+    let has_a_path = inside != Path::new("");
+    ensure!(
+        !has_a_path || args.path.is_some(),
+        "--list and --verify take no path after the snapshot"
+    );
+    ensure!(
+        !has_a_path || args.only.is_none(),
+        "give a path after the snapshot or in --only, but not both"
+    );
     if args.list {
         list(&head, &args.copying.output);
         return Ok(());
     }
-    let is_wanted = |it: &&Kept| {
-        wanted.is_none_or(|name| {
-            name.as_bytes() == it.taken.name.as_bytes() || name == time(it.taken.at)
-        })
-    };
-    let snapshot = head.snapshots.iter().rfind(is_wanted).with_context(|| match wanted {
-        Some(name) => format!("{url} has no snapshot {name}; --list shows them"),
-        None => format!("{url} has no whole snapshot yet; let `baton mirror` finish"),
-    })?;
-    let read = if args.verify && wanted.is_none() {
-        &head.snapshots[..]
+    let snapshot = named.as_ref().or(head.newest());
+    let snapshot = snapshot
+        .with_context(|| format!("{url} has no whole snapshot yet; let `baton mirror` finish"))?;
+    let (read, shortfalls) = if args.verify && named.is_none() {
+        (&head.snapshots[..], head.shortfalls())
     } else {
-        std::slice::from_ref(snapshot)
+        let lacking = (!snapshot.is_whole()).then_some(Shortfall::Lacking(snapshot));
+        (std::slice::from_ref(snapshot), Vec::from_iter(lacking))
     };
     let outcome = match &args.path {
-        None => verify(&vault, read, &args.copying.output).await,
+        None => verify(&vault, read, &shortfalls, &args.copying.output).await,
         Some(path) => {
-            let (image, only) =
-                (Image::new(vault.clone(), snapshot), args.only.unwrap_or_default());
+            let (image, only) = (Image::new(vault.clone(), snapshot), args.only.unwrap_or(inside));
             let shown = PathBuf::from(format!("{}@{}", head.source.name, snapshot.taken.name));
             let found = resolve(&image, head.source.volume, &only).await;
             let (id, named) =
@@ -112,7 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
         && let Some(gone) = read.iter().find(|it| !now.snapshots.contains(it))
     {
         bail!(
-            "the mirror has dropped @{} meanwhile, which explains any object that is missing",
+            "the mirror has dropped or mended @{} meanwhile, which explains any object that is missing",
             gone.taken.name
         );
     }
@@ -120,14 +117,14 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn lack(Kept { taken, lost, .. }: &Kept) -> Option<String> {
-    let files = (!lost.files.is_empty()).then(|| mirror::lost_files(lost))?;
+    let files = (!lost.files.is_empty()).then(|| verdict::lost_files(lost))?;
     Some(format!("@{} lacks {files} that the volume had lost.", taken.name))
 }
 
 fn list(head: &Head, output: &Output) {
-    let snapshots = head.snapshots.iter().map(|Kept { taken: it, lost, .. }| {
-        let (taken, lost) = (time(it.at), lost.files.len());
-        json!({ "name": it.name, "taken": taken, "unflushed": it.unflushed, "lost_files": lost })
+    let snapshots = head.by_age().into_iter().map(|kept @ Kept { taken: it, lost, .. }| {
+        let (taken, lost, held) = (time(it.at), lost.files.len(), head.is_held(kept));
+        json!({ "name": it.name, "taken": taken, "unflushed": it.unflushed, "lost_files": lost, "held": held })
     });
     let keep = if head.keep.0.is_empty() { "all".into() } else { schedule::show(&head.keep) };
     let unfinished = head.unfinished.as_ref().map(|it| &it.taken.name);
@@ -135,11 +132,12 @@ fn list(head: &Head, output: &Output) {
     let report =
         json!({ "volume": volume, "snapshots": snapshots, "keep": keep, "unfinished": unfinished });
     output.print(&report, || {
-        let rows = head.snapshots.iter().map(|kept @ Kept { taken: it, .. }| {
+        let rows = head.by_age().into_iter().map(|kept @ Kept { taken: it, .. }| {
+            let held = || head.is_held(kept).then(|| "It stays until it is given up.".into());
             [
                 it.name.to_string(),
                 time(it.at),
-                lack(kept).unwrap_or_else(|| snapshot::note(it.unflushed)),
+                lack(kept).or_else(held).unwrap_or_else(|| snapshot::note(it.unflushed)),
             ]
         });
         let unfinished = unfinished.map(|it| format!(" Its copy of {it} is not finished."));
@@ -148,7 +146,12 @@ fn list(head: &Head, output: &Output) {
     });
 }
 
-async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()> {
+async fn verify(
+    vault: &Vault,
+    snapshots: &[Kept],
+    shortfalls: &[Shortfall<'_>],
+    output: &Output,
+) -> Result<()> {
     let (found, bar) = (Verified::default(), output::counter("objects read"));
     let show = async {
         loop {
@@ -165,8 +168,10 @@ async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()
     let (objects, broken) = (found.objects.into_inner(), found.broken.into_inner());
     let (mut faults, read) = (found.faults.into_inner(), vault.bytes_read.load(Relaxed));
     faults.extend(snapshots.iter().filter_map(lack));
+    let missing = shortfalls.iter().filter(|it| matches!(it, Shortfall::Missing(_)));
+    faults.extend(missing.map(|it| format!("{}.", verdict::describe(it))));
     let report = json!({
-        "sound": broken == 0, "snapshots": snapshots.len(), "objects": objects, "bytes": read,
+        "sound": broken == 0 && shortfalls.is_empty(), "snapshots": snapshots.len(), "objects": objects, "bytes": read,
         "broken": broken, "faults": faults,
     });
     output.print(&report, || {
@@ -183,7 +188,7 @@ async fn verify(vault: &Vault, snapshots: &[Kept], output: &Output) -> Result<()
         broken == 0,
         "broken objects: {broken}; put them back, or begin a new mirror in an empty store"
     );
-    Ok(())
+    Ok(verdict::on(shortfalls)?)
 }
 
 /// Also returns its directory and its name, unless it is the top. It follows no symbolic link.

@@ -1,28 +1,33 @@
 //! `baton mirror`.
 
-use std::path::Path;
+mod address;
+mod place;
+pub mod verdict;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_client::{Client, RealHost};
-use baton_fuse::Identity;
-use baton_mirror::{Lost, Mirror, Options, Progress, Source, Taken, Vault};
+use baton_mirror::{Head, Kept, Mark, Mirror, Options, Progress, Source, Taken, Vault};
 use baton_net::problems::Problem;
 use baton_net::{AdminClient, Dialer, clock};
-use baton_protocol::snapshot::Schedule;
-use baton_protocol::{Entry, Id, Ino, Level, Name, Timestamp};
+use baton_protocol::snapshot::{Keep, Schedule};
+use baton_protocol::{Level, Name, Timestamp};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+pub use self::address::Address;
+use self::place::Place;
+use self::verdict::Incomplete;
 use crate::metrics::{Endpoint, Metrics, Watched, Watching};
 use crate::object::Purpose;
 use crate::output::{self, Output, bytes, count};
 use crate::target::Target;
 use crate::volume::Chosen;
-use crate::{input, landing, schedule, snapshot};
+use crate::{input, schedule, snapshot};
 
 /// With `--every`, a run that has failed is tried again after this, if the next is not due before.
 const RETRY: Duration = Duration::from_secs(60);
@@ -52,6 +57,12 @@ pub struct Args {
     /// Go on with the mirror of the file system from which `baton adopt` has made this one
     #[arg(long)]
     adopted: bool,
+    /// Once: another mirror of the volume has been at this URL, and this one is meant to follow it
+    #[arg(long)]
+    new: bool,
+    /// Once: let a snapshot of the mirror lack files, and expire although the volume has lost it. `all` is every one
+    #[arg(long, value_name = "SNAPSHOT", conflicts_with = "every")]
+    give_up: Vec<String>,
     /// Read the data through the servers, as a machine without the store's keys must. With gateways it needs none
     #[arg(long)]
     keyless: bool,
@@ -65,7 +76,11 @@ pub struct Args {
 
 fn interval(text: &str) -> Result<Duration> {
     ensure!(!input::has_unit(text, "m"), "`{text}` is unclear; write `min` for minutes");
-    let time = input::time_or_forever(text)?;
+    let named = Keep::PERIODS.iter().find(|it| it.0.eq_ignore_ascii_case(text));
+    let time = match named {
+        Some(&(_, seconds)) => Duration::from_secs(seconds.into()),
+        None => input::time_or_forever(text)?,
+    };
     let range = Duration::from_secs(1)..=Duration::from_secs(366 * 86_400);
     ensure!(range.contains(&time), "give a time from a second to a year, such as 15min or 1h");
     Ok(time)
@@ -96,8 +111,10 @@ struct Report {
     incremental: bool,
     /// Files and directories that were new, changed or removed.
     changed: u64,
-    /// How many files of the newest it lacks, because the volume has lost their bytes. At most 256 are counted.
+    /// How many files its snapshots lack, because the volume had lost their bytes. At most 256 of each are counted.
     lost_files: usize,
+    /// How many snapshots stay until they are given up, because the volume has gone back to a state without them.
+    held: usize,
     bytes_written: u64,
     objects_deleted: u64,
     seconds: f64,
@@ -118,6 +135,7 @@ pub async fn run(args: Args) -> Result<()> {
         args.every.is_none() || !args.output.json,
         "--json reports one run, so leave --every out"
     );
+    let place = Place::parse(&args.url)?;
     let endpoint = Endpoint::bind(&args.watching).await?;
     let (dialer, volume) = Chosen::find(&args.target, &args.volume, Purpose::ReadTree).await?;
     ensure!(
@@ -140,10 +158,11 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let status = Arc::new(status);
     endpoint.serve(status.clone());
-    let Some(every) = args.every else { return once(&args, &dialer, &source, &status).await };
+    let job = Job { args: &args, place, dialer, source, status: &status };
+    let Some(every) = args.every else { return job.once().await };
     loop {
         let began = tokio::time::Instant::now();
-        let failure = match once(&args, &dialer, &source, &status).await {
+        let failure = match job.once().await {
             // It has never had the mirror, so it was probably given the wrong one.
             Err(error) if status.progress.lock().head.lock().is_none() => return Err(error),
             outcome => outcome.err(),
@@ -158,38 +177,135 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn once(args: &Args, dialer: &Dialer, source: &Source, status: &Status) -> Result<()> {
-    let (began, url) = (Instant::now(), &args.url);
-    let cannot = || format!("cannot mirror /{} to {url}", source.name);
-    let vault = open(url, source).await.with_context(cannot)?;
-    let host = match args.keyless {
-        true => RealHost::keyless(dialer.clone()),
-        false => RealHost::through(dialer.clone()).await?,
-    };
-    let name = AdminClient::NAME.into();
-    let client = Client::new(host, baton_client::Options { name, ..Default::default() });
-    let options = Options {
-        source: source.clone(),
-        keep: args.keep.clone(),
-        takes_snapshots: !args.no_snapshot,
-        is_adopted: args.adopted,
-    };
-    let head = status.progress.lock().head.lock().clone();
-    let progress = Arc::new(Progress { head: head.into(), ..Progress::default() });
-    *status.progress.lock() = progress.clone();
-    let mirror = Mirror { client, vault, options, progress };
-    let outcome = tokio::select! {
-        outcome = mirror.run(clock::wall()) => outcome,
-        never = show_progress(&mirror) => never,
-    };
-    // It has changed no file, so its goodbye only spares others a wait.
-    drop(mirror.client.shutdown().await);
-    let done = outcome.with_context(cannot)?;
+struct Job<'a> {
+    args: &'a Args,
+    place: Place,
+    dialer: Dialer,
+    source: Source,
+    status: &'a Status,
+}
 
+impl Job<'_> {
+    async fn once(&self) -> Result<()> {
+        let (Job { args, dialer, source, .. }, began) = (self, Instant::now());
+        let host = match args.keyless {
+            true => RealHost::keyless(dialer.clone()),
+            false => RealHost::through(dialer.clone()).await?,
+        };
+        let name = AdminClient::NAME.into();
+        let client = Client::new(host, baton_client::Options { name, ..Default::default() });
+        let outcome = self.copy(client.clone()).await;
+        // It has changed no file, so its goodbye only spares others a wait.
+        drop(client.shutdown().await);
+        let cannot = || format!("cannot mirror /{} to {}", source.name, self.place.url);
+        let (mirror, done) = outcome.with_context(cannot)?;
+        conclude(args, &mirror, done, began)
+    }
+
+    async fn copy(&self, client: Client) -> Result<(Mirror, baton_mirror::Report)> {
+        let Job { args, place, source, status, .. } = self;
+        let last = status.progress.lock().head.lock().clone();
+        let (vault, found) = self.open(&client, last.as_ref()).await?;
+        let options = Options {
+            source: source.clone(),
+            place: place.url.clone(),
+            id: found.as_ref().map(|it| it.id),
+            given_up: found.as_ref().map_or(Ok(Vec::new()), |it| given_up(it, &args.give_up))?,
+            keep: args.keep.clone(),
+            takes_snapshots: !args.no_snapshot,
+            is_adopted: args.adopted,
+        };
+        let progress = Arc::new(Progress { head: last.into(), ..Progress::default() });
+        *status.progress.lock() = progress.clone();
+        let mirror = Mirror { client, vault, options, progress };
+        let run = mirror.claim(clock::wall()).await?;
+        if !place.remembered(source).contains(&run.mirror_id()) {
+            self.meet(run.mirror_id());
+        }
+        let done = tokio::select! {
+            outcome = run.finish() => outcome?,
+            never = show_progress(&mirror) => never,
+        };
+        Ok((mirror, done))
+    }
+
+    /// Returns no head if a mirror is to be begun. `last` is the one that this process has had.
+    async fn open(
+        &self,
+        client: &Client,
+        last: Option<&Head>,
+    ) -> Result<(Arc<Vault>, Option<Head>)> {
+        let Job { args, place, source, .. } = self;
+        place.check_that_it_outlives(source)?;
+        let snapshots = client.snapshots(source.volume).await?.0;
+        let marks = snapshots.iter().filter_map(|it| Mark::of(&it.name));
+        let mut known = place.remembered(source);
+        known.extend(
+            marks.filter(|it| it.is_for(&place.url)).map(|it| it.id).chain(last.map(|it| it.id)),
+        );
+        let (found, is_new) = (place.find().await?, args.new && last.is_none());
+        let is_known = found.as_ref().is_some_and(|(_, it)| known.contains(&it.id));
+        ensure!(!(is_new && is_known), "its mirror is not new any more, so leave --new out");
+        ensure!(
+            is_new || is_known || known.is_empty(),
+            "the mirror that was there has gone; mount its disk or put it back, or else run this once with --new"
+        );
+        ensure!(
+            found.is_some() || is_new || !args.adopted && args.give_up.is_empty(),
+            "no mirror is there to go on with; mount its disk, or check the URL"
+        );
+        if last.is_none() {
+            place.check_that_swaps_are_atomic().await?;
+        }
+        Ok(match found {
+            Some((vault, head)) => (vault, Some(head)),
+            None => (place.prepare().await?, None),
+        })
+    }
+
+    /// This machine has not had that mirror at this place before.
+    fn meet(&self, id: u32) {
+        let Job { args, place, source, .. } = self;
+        if let Err(error) = place.close() {
+            tracing::warn!(
+                "other users may read all files of /{} in {}: {error}",
+                source.name,
+                place.url
+            );
+        }
+        if let Err(error) = place.remember(source, id)
+            && args.no_snapshot
+        {
+            tracing::warn!(
+                "a later run will not notice if the mirror has gone, since this machine cannot note it ({error}); \
+                 name a directory for that in STATE_DIRECTORY"
+            );
+        }
+    }
+}
+
+fn given_up(head: &Head, names: &[String]) -> Result<Vec<Kept>> {
+    if names.iter().any(|it| it == "all") {
+        return Ok(head.snapshots.clone());
+    }
+    let called = |it: &String| address::snapshot_called(head, it.trim_start_matches('@')).cloned();
+    names.iter().map(called).collect()
+}
+
+/// Reports a run that has come to its end, and fails unless the mirror is whole.
+fn conclude(
+    args: &Args,
+    mirror: &Mirror,
+    done: baton_mirror::Report,
+    began: Instant,
+) -> Result<()> {
+    let Options { source, place, id, .. } = &mirror.options;
     let head = mirror.progress.head.lock().clone().expect("the run has claimed it");
-    let Some(newest) = head.snapshots.last().map(|it| &it.taken) else {
+    let Some(newest) = head.newest().map(|it| &it.taken) else {
+        verdict::of(&head)?;
         bail!("/{} has no snapshot to copy; take one, or leave --no-snapshot out", source.name)
     };
+    let lacking = head.snapshots.iter().filter(|it| head.falls_short(it));
     let names = |all: &[Taken]| Vec::from_iter(all.iter().map(|it| it.name.clone()));
     let report = Report {
         copied: names(&done.copied),
@@ -200,14 +316,21 @@ async fn once(args: &Args, dialer: &Dialer, source: &Source, status: &Status) ->
         resumed: done.has_resumed,
         incremental: !done.has_read_all,
         changed: mirror.progress.inodes.load(Relaxed),
-        lost_files: head.lost().map_or(0, |it| it.files.len()),
+        lost_files: lacking.map(|it| it.lost.files.len()).sum(),
+        held: head.notes.held.len(),
         bytes_written: mirror.vault.bytes_written.load(Relaxed),
         objects_deleted: mirror.vault.objects_deleted.load(Relaxed),
         seconds: began.elapsed().as_secs_f64(),
     };
     let in_words = || {
+        let begun =
+            if id.is_none() { format!(" It is a new mirror, at {place}.") } else { String::new() };
+        let held = match report.held {
+            0 => String::new(),
+            held => format!(" It holds {held} that the volume has lost, until they are given up."),
+        };
         format!(
-            "Copied {} of /{}, with {} in {}, in {:.1} s. The mirror has {} up to {}, and has dropped {}.",
+            "Copied {} of /{}, with {} in {}, in {:.1} s. The mirror has {} up to {}, and has dropped {}.{begun}{held}",
             count(report.copied.len() as u64, "snapshot", "snapshots"),
             source.name,
             count(report.changed, "change", "changes"),
@@ -225,27 +348,7 @@ async fn once(args: &Args, dialer: &Dialer, source: &Source, status: &Status) ->
     for it in done.copied.iter().filter(|it| it.unflushed > 0) {
         tracing::warn!("in @{}, {}", it.name, snapshot::note(it.unflushed));
     }
-    head.lost().map_or(Ok(()), |lost| bail!(Incomplete(lost_files(lost))))
-}
-
-/// The run has done all that it can.
-#[derive(Debug)]
-struct Incomplete(String);
-
-impl std::fmt::Display for Incomplete {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(
-            f,
-            "the mirror has all but {}, whose blocks the volume's own store has lost or damaged, and drops no snapshot \
-             until it has all; `baton fsck --deep` names them, so have the store repair them, or replace them",
-            self.0
-        )
-    }
-}
-
-pub fn lost_files(lost: &Lost) -> String {
-    let files = count(lost.files.len() as u64, "file", "files");
-    if lost.has_more { format!("over {files}") } else { files }
+    Ok(verdict::of(&head)?)
 }
 
 fn seconds_since(at: Timestamp) -> f64 {
@@ -262,58 +365,35 @@ async fn show_progress(mirror: &Mirror) -> ! {
     }
 }
 
-/// A directory store lists only its own files, so others are looked for here.
-async fn open(url: &str, source: &Source) -> Result<Arc<Vault>> {
-    let place = baton_store::absolute_url(url)?;
-    ensure!(
-        baton_store::data_url(url)? == place,
-        "a mirror is in one store, so leave `,data=` out"
-    );
-    if place.starts_with('/') {
-        let path = Path::new(&place);
-        let nearest = path.ancestors().find_map(|it| std::fs::File::open(it).ok());
-        let mount = nearest.map(|it| landing::identity_of(&it.into())).transpose()?.flatten();
-        ensure!(
-            mount.is_none_or(|it| !is_in(it, source)),
-            "it is in the file system that it should outlive; name another place"
-        );
-        let names =
-            std::fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.file_name());
-        let mut foreign = names.filter(|it| it != "lost+found");
-        if let Some(name) = foreign.next().filter(|_| !baton_store::is_directory_store(path)) {
-            bail!("it has files that are no mirror's, such as {name:?}; name an empty directory");
-        }
+impl Status {
+    /// A mirror that is not whole fails from the start of a process, and not only from the end of its first run.
+    fn verdict(&self) -> Result<(), String> {
+        self.failure.lock().clone().map_or(Ok(()), Err)?;
+        let progress = self.progress.lock().clone();
+        let head = progress.head.lock();
+        head.as_ref().map_or(Ok(()), verdict::of).map_err(|it| it.to_string())
     }
-    Ok(Vault::new(baton_store::create(url).await?))
-}
-
-fn is_in(directory: Identity, source: &Source) -> bool {
-    let ino = if let Identity::Below(_, ino) = directory { ino } else { Ino::ROOT };
-    [Id::ROOT, source.volume]
-        .iter()
-        .any(|&id| directory.is(source.file_system, Entry { id, ino, ..Entry::ROOT }))
 }
 
 impl Watched for Arc<Status> {
     fn measure(&self, metrics: &mut Metrics) {
+        let is_failing = self.verdict().is_err();
         let progress = self.progress.lock().clone();
         let head = progress.head.lock();
-        let snapshots = head.as_ref().map_or(&[][..], |it| &it.snapshots);
+        let snapshots = head.as_ref().map(Head::by_age).unwrap_or_default();
+        let whole =
+            snapshots.iter().rfind(|it| head.as_ref().is_some_and(|head| !head.falls_short(it)));
         let made = head.as_ref().map_or(self.began, |it| it.made);
         let mut gauge =
             |name, help, value| metrics.gauge_of_volume(name, help, &self.volume, value);
-        let age = seconds_since(snapshots.last().map_or(made, |it| it.taken.at));
+        let age = seconds_since(whole.map_or(made, |it| it.taken.at));
         gauge(
             "mirror_age_seconds",
             "Since its newest whole snapshot was taken, or else since it was made",
             age,
         );
         gauge("mirror_snapshots", "The snapshots that it keeps", snapshots.len() as f64);
-        gauge(
-            "mirror_failing",
-            "Whether its last run has failed",
-            self.failure.lock().is_some().into(),
-        );
+        gauge("mirror_failing", "Whether its last run has failed", is_failing.into());
         if let Some(every) = self.every {
             gauge("mirror_interval_seconds", "The interval between its runs", every.as_secs_f64());
         }
@@ -324,6 +404,6 @@ impl Watched for Arc<Status> {
     }
 
     fn health(&self) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { self.failure.lock().clone().map_or(Ok(()), Err) })
+        Box::pin(async { self.verdict() })
     }
 }
