@@ -12,6 +12,7 @@ use baton_keeper::keeper::Write;
 use baton_keeper::keeper::ring::RING_BYTES_MAX;
 use baton_keeper::message::{DiskId, Life};
 use baton_net::clock;
+use rustix::fs::{Advice, fadvise};
 
 const RING: &str = "ring";
 const DRAFT: &str = "ring.new";
@@ -54,7 +55,11 @@ impl Disk {
                 .take(2)
                 .try_for_each(|it| File::open(it)?.sync_all())?;
             let mut image = vec![0; ring.metadata()?.len().min(RING_BYTES_MAX as u64 + 1) as usize];
+            // Linux keeps a write that has failed in its cache, as if the disk had it, and tells of the failure only once.
+            fadvise(&ring, 0, None, Advice::DontNeed)?;
             ring.read_exact_at(&mut image, 0)?;
+            // Reading ahead has cached it in large folios, each of which a sync would write whole.
+            fadvise(&ring, 0, None, Advice::DontNeed)?;
             io::Result::Ok((ring, image))
         };
         let (ring, image) = read().with_context(|| format!("cannot read {shown}"))?;
@@ -96,7 +101,6 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
 fn create(dir: &Path, mebibytes: u64) -> io::Result<()> {
     let draft = dir.join(DRAFT);
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    // Small writes keep the kernel from caching it in large folios, each of which a sync would write whole.
     let zeros = [0; 4096];
     for offset in (0..mebibytes * MIB).step_by(zeros.len()) {
         file.write_all_at(&zeros, offset)?;
