@@ -97,6 +97,6 @@ def three_lost_disks(c):
     assert c.baton("up", c.dir) != 0
     if not wait_for(lambda: {log: "lost their disks" in why for log, why in problems(c, "log_waits").items()} == dict.fromkeys(open_logs, True), PATIENCE):
         return f"nobody knows where the logs of {open_logs} end, and status has {problems(c)} and {status(c)['logs']}"
-    c.baton("down", c.dir), must(c, "adopt", store, "--discard-newer", "--in-place"), heal(c)
+    c.baton("down", c.dir), must(c, "adopt", store, "--discard-newer", "--in-place", "--accept-unclean"), heal(c)
     if get(c.b + "/drained") != b"old" or c.baton("fsck"):
         return "the adopted file system is not whole"

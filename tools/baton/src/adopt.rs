@@ -1,3 +1,5 @@
+use baton_server::Consent;
+
 use crate::output::Output;
 
 /// Let restored or relocated metadata take over a data store. Blocks that it does not know of will be deleted
@@ -26,18 +28,29 @@ pub struct Args {
     /// Adopt metadata that lacks some of its objects. Files that are older than the copy may be lost for good
     #[arg(long)]
     accept_incomplete: bool,
+    // Lets metadata take over that was copied after a crash, so there is no gain to measure. It is off because
+    // changes that only the keepers have are then lost for good. Give it only when the original cannot be
+    // served once more. See journal/bugs/L3001-stop-that-leaves-records-on-the-keepers.md.
+    /// Adopt metadata whose servers did not stop cleanly. Its last synced changes may be lost for good. --accept-incomplete includes this
+    #[arg(long)]
+    accept_unclean: bool,
     #[command(flatten)]
     output: Output,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { url, discard_newer, in_place, accept_incomplete, output } = args;
+    let Args { url, discard_newer, in_place, accept_incomplete, accept_unclean, output } = args;
     anyhow::ensure!(
         discard_newer,
         "the servers of {url} will delete all blocks that were written after its metadata was \
          copied, and any other copy, and all mounts and credentials, will be refused; if you mean that, add --discard-newer"
     );
-    baton_server::adopt(&url, in_place, accept_incomplete).await?;
+    let consent = Consent {
+        is_in_place: in_place,
+        may_be_incomplete: accept_incomplete,
+        may_be_unclean: accept_unclean,
+    };
+    baton_server::adopt(&url, consent).await?;
     let next = format!(
         "Adopted, as a file system of its own, in which no earlier mount or credential is good. \
          Next: issue credentials, start the servers with {url}, and run `baton fsck --deep`"

@@ -3,11 +3,13 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, anyhow, ensure};
+use baton_protocol::{Leases, ShardId};
+use baton_server::{Server, Superblock, name_shards, open_logs};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use crate::local::{Local, Process};
 use crate::losses::kept_and_lost;
@@ -15,9 +17,11 @@ use crate::output::progress;
 
 const SYNC: Duration = Duration::from_secs(60);
 const STOP: Duration = Duration::from_secs(5);
+const READING: Duration = Duration::from_secs(10);
 const FILES_NAMED: usize = 10;
 
-/// Sync, unmount and stop a cluster that `baton up` started. Its data stays
+/// Sync, unmount and stop a cluster that `baton up` started. Its data stays. It fails if
+/// the store may lack anything that was synced
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton down /tmp/farm")]
 pub struct Args {
@@ -27,7 +31,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let local = Local::open(&args.dir)?;
-    let _lock = Local::lock(&local.dir)?;
+    let _lock = local.with_its_ceph_conf(Local::lock(&local.dir)?)?;
     let (servers, mounts) = (local.servers(), local.mounts());
     let (gateways, keepers) = (local.gateways(), local.keepers());
     let all = [&servers, &gateways, &keepers, &mounts];
@@ -57,7 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let killed = stop(&mounts, STOP.max(deadline.saturating_duration_since(Instant::now()))).await;
     progress("stopping the servers");
     stop(&gateways, STOP).await;
-    stop(&servers, STOP).await;
+    let servers_stopped = stop_servers(&local, &servers).await;
     stop(&keepers, STOP).await;
     progress("");
     (0..mounts.len()).try_for_each(|number| local.detach(number))?;
@@ -73,8 +77,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         };
         *failure = why.map(|why| format!("{name} {why}"));
     }
-    let failures = Vec::from_iter(failures.into_iter().flatten());
     let dir = args.dir.display();
+    failures.push(servers_stopped.err().map(|why| {
+        format!(
+            "the store may lack synced changes, since {why:#}. Keep {dir}/keepers, mend the store, and \
+             run `baton up {dir}` and `baton down {dir}` before you copy or move it"
+        )
+    }));
+    let failures = Vec::from_iter(failures.into_iter().flatten());
     ensure!(failures.is_empty(), "{}; see {dir}/log", failures.join("; "));
     say!("Stopped. `baton up {dir}` starts it again.");
     Ok(())
@@ -109,6 +119,42 @@ fn some_of(files: &[String]) -> String {
         0 => named,
         more => format!("{named} and {more} more"),
     }
+}
+
+/// Fails unless the store shows that it has all that the running ones have answered. Their logs may be on a
+/// full disk, and their statuses are their parent's, so neither of those would tell.
+async fn stop_servers(local: &Local, servers: &[Process]) -> anyhow::Result<()> {
+    let running = Vec::from_iter(servers.iter().filter(|it| it.is_running()).map(|it| &it.name));
+    if running.is_empty() {
+        stop(servers, STOP).await;
+        return Ok(());
+    }
+    let url = local.store();
+    let opened = in_time(async {
+        let store = baton_store::open(&url).await?;
+        let superblock = Superblock::find(&*store).await?.context("it has no superblock")?;
+        Ok((store, superblock))
+    })
+    .await;
+    let leases = opened.as_ref().map_or(Leases::default(), |(_, superblock)| superblock.leases);
+    stop(servers, Server::time_to_leave(leases) + STOP).await;
+    if local.settings.keepers.is_empty()
+        && !opened.as_ref().is_ok_and(|it| it.1.level.has_keepers())
+    {
+        return Ok(());
+    }
+    let (store, _) = opened?;
+    let shards = (0..servers.len() as u16).map(ShardId);
+    let open = in_time(open_logs(&*store, shards)).await?;
+    let open =
+        Vec::from_iter(open.iter().filter(|it| running.contains(&&it.host)).map(|it| it.shard));
+    ensure!(open.is_empty(), "only the keepers may have the last ones of {}", name_shards(&open));
+    Ok(())
+}
+
+async fn in_time<T>(read: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let read = timeout(READING, read).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
+    read.context("it cannot be read")
 }
 
 /// Returns the names of those that had to be killed.

@@ -13,7 +13,8 @@ use crate::metrics::{Endpoint, Watching};
 const STATE_DIRECTORY: &str = "STATE_DIRECTORY";
 
 /// Run a metadata server. It keeps no data on its own disk, and may be killed at any time.
-/// SIGTERM is gentler: it first hands its work over, which keeps no writer waiting
+/// SIGTERM is gentler: it first hands its work over, which keeps no writer waiting, and
+/// the server fails unless the store then has all of its changes
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  baton server rados://batonfs --name mds-a --listen 10.0.0.1:7420"
@@ -166,6 +167,5 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    server.leave().await;
-    Ok(())
+    server.leave().await
 }

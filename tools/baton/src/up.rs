@@ -83,10 +83,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let lock = Local::lock(&args.dir)?;
     let (mut local, is_new) = settle(&args)?;
-    if let (Some(conf), None) = (&local.settings.ceph_conf, std::env::var_os("CEPH_CONF")) {
-        drop(lock);
-        return Err(again_with_ceph_conf(conf).into());
-    }
+    let _lock = local.with_its_ceph_conf(lock)?;
     choose_addresses(&mut local).await?;
     let has_keepers = prepare_store(&mut local, &args, is_new).await?.has_keepers();
     local.save()?;
@@ -176,13 +173,6 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
         local.settings.ceph_conf = Some(std::path::absolute(conf)?);
     }
     Ok((local, is_new))
-}
-
-/// librados reads its settings from the environment. Returns only if it fails.
-fn again_with_ceph_conf(conf: &Path) -> std::io::Error {
-    use std::os::unix::process::CommandExt;
-    let mut again = std::process::Command::new(std::env::current_exe().unwrap_or_default());
-    again.args(std::env::args_os().skip(1)).env("CEPH_CONF", conf).exec()
 }
 
 /// A process keeps its port if it can, because the running mounts and servers know it.

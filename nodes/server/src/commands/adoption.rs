@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 
 use crate::identity::{guard, namesakes, ownership};
+use crate::stored::logs::name_shards;
 use crate::stored::{self, Object, Roster, Superblock, credentials};
 
 const EARLIER_MAX: usize = 1024;
@@ -26,14 +27,21 @@ const AT_ONCE: usize = 32;
 /// Far more than a log has between two checkpoints.
 const GAP_MAX: u64 = 1 << 16;
 
+/// What only the operator can vouch for, or give up.
+pub struct Consent {
+    /// A backup that was put in its original's very place is the same as a stopped original.
+    pub is_in_place: bool,
+    /// Metadata that lacks some of its own objects would take the blocks of older files for garbage too.
+    pub may_be_incomplete: bool,
+    /// Metadata whose servers did not stop cleanly may lack changes that were synced before it was copied.
+    pub may_be_unclean: bool,
+}
+
 /// Makes the metadata at `url` the owner of the data store at `url`, however old the metadata is.
 /// Its servers will delete every block that it does not know of. If this refuses, it has changed
 /// nothing, and if it is interrupted, it can be run again.
-///
-/// A backup that was put in its original's very place is the same as a stopped original, so only the
-/// operator can say that it `is_in_place`. Metadata that lacks some of its own objects would take the
-/// blocks of older files for garbage too, so it is refused unless it `may_be_incomplete`.
-pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> anyhow::Result<()> {
+pub async fn adopt(url: &str, consent: Consent) -> anyhow::Result<()> {
+    let Consent { is_in_place, may_be_incomplete, may_be_unclean } = consent;
     let (store, sites) = baton_store::locate(url).await?;
     let store = &*store;
     // Each is later swapped for the state that it has now, so that a slower `adopt` cannot undo a quicker one.
@@ -174,6 +182,15 @@ pub async fn adopt(url: &str, is_in_place: bool, may_be_incomplete: bool) -> any
             Identity { id: old.id, sites }
         );
     }
+
+    let open = Vec::from_iter(indexes.iter().filter_map(shard_with_an_open_segment));
+    ensure!(
+        open.is_empty() || may_be_unclean || may_be_incomplete,
+        "the servers of the metadata in {url} did not stop cleanly, so only its keepers may have the \
+         last synced changes of {}. Nothing has been changed. Start the servers on the original, stop \
+         them with SIGTERM, and copy it again. To give those changes up, add --accept-unclean",
+        name_shards(&open)
+    );
 
     // A process that is frozen or cut off has passed for stopped. From here on it finds out.
     let id = fastrand::u64(..);
@@ -325,6 +342,12 @@ async fn of_each_shard(
 
 async fn read(store: &dyn Store, key: String) -> Result<(String, StoreReply), StoreError> {
     stored::execute(store, StoreOp::Get { key: key.clone() }).await.map(|reply| (key, reply))
+}
+
+fn shard_with_an_open_segment((key, index): &(String, StoreReply)) -> Option<ShardId> {
+    let StoreReply::Found { body, .. } = index else { return None };
+    let shard = Index::shard_of_key(key)?;
+    Index::open(shard, body).ok()?.members.map(|_| shard)
 }
 
 fn generation_of((key, note): &(String, StoreReply)) -> Option<u64> {

@@ -1,10 +1,10 @@
 //! `baton server`: joins the cluster, and starts the components.
 
 mod acceptor;
+mod leaving;
 mod status;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use baton_gateway::Gateway;
@@ -17,16 +17,13 @@ use crate::health::{keeper_watch, patrol};
 use crate::host::Hosting;
 use crate::identity::{self, Candidate, Compared, Established};
 use crate::node::Node;
-use crate::node::messages::{Peers, TO_MONITOR_MAX, ToMonitor};
+use crate::node::messages::{Peers, TO_MONITOR_MAX};
 use crate::node::reach::Reach;
 use crate::process::memory::Memory;
 use crate::stored::credentials::Security;
 use crate::stored::{Roster, wait_for_store};
 use crate::sweep::settlement::IdleClients;
 use crate::{membership, sweep};
-
-/// For the last append of a shard that resigns.
-const LEAVING: Duration = Duration::from_secs(1);
 
 pub struct Options {
     pub url: String,
@@ -47,7 +44,7 @@ pub struct Options {
 }
 
 /// It runs until the process ends, which may be at any moment: all that it has acknowledged is in
-/// the store, and its closed port tells the others to take over.
+/// the store or on the keepers' disks, and its closed port tells the others to take over.
 pub struct Server {
     hosting: Arc<Hosting>,
     gateway: Arc<Gateway>,
@@ -141,17 +138,6 @@ impl Server {
     /// Those whose servers have been forgotten, wherever they run.
     pub fn vacant_shards(&self) -> Vec<baton_protocol::ShardId> {
         self.hosting.node.dialer.cluster().vacant.clone()
-    }
-
-    /// Resigns its shards, so that the end of the process costs their writers no wait. That takes
-    /// up to one read lease, and is given up if the store does not answer.
-    pub async fn leave(&self) {
-        let Hosting { node, monitor, shards, .. } = &*self.hosting;
-        let _ = monitor.send(ToMonitor::Input(baton_failover::Input::Leave)).await;
-        let deadline = clock::tick() + node.dialer.cluster().leases.read + LEAVING;
-        while !shards.lock().is_empty() && clock::tick() < deadline {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
     }
 
     /// Returns if another process takes this server's name, or another file system its store, or if its

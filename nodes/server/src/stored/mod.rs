@@ -2,6 +2,7 @@
 
 mod access;
 pub mod credentials;
+pub mod logs;
 pub mod quarantine;
 pub mod roster;
 pub mod superblock;

@@ -8,6 +8,7 @@ use std::net::TcpListener;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -75,6 +76,16 @@ impl Local {
         let folder = File::open(dir)?;
         folder.lock()?;
         Ok(folder)
+    }
+
+    /// librados reads its settings from the environment, so this runs the command anew if that lacks the cluster's.
+    pub fn with_its_ceph_conf(&self, lock: File) -> std::io::Result<File> {
+        let (Some(conf), None) = (&self.settings.ceph_conf, std::env::var_os("CEPH_CONF")) else {
+            return Ok(lock);
+        };
+        drop(lock);
+        let mut again = std::process::Command::new(std::env::current_exe()?);
+        Err(again.args(std::env::args_os().skip(1)).env("CEPH_CONF", conf).exec())
     }
 
     pub fn save(&self) -> anyhow::Result<()> {
