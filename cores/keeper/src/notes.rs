@@ -367,6 +367,13 @@ impl Notes {
         !is_most(left.clone().count(), keepers) && left.all(|it| it.noted() == Some(stamp))
     }
 
+    pub fn are_most_here(&self, keepers: &[KeeperName]) -> bool {
+        is_most(
+            self.each(keepers).filter(|it| it.known.is_some() && !it.is_away()).count(),
+            keepers,
+        )
+    }
+
     pub fn away(&self) -> Vec<KeeperName> {
         self.peers.iter().filter(|(_, peer)| peer.is_away()).map(|(name, _)| name.clone()).collect()
     }

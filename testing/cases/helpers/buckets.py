@@ -6,7 +6,7 @@ from harness import background, get, put
 class Bucket(http.server.BaseHTTPRequestHandler):
     """A small S3 server. It can be slow, ignore conditions, or answer 504 to a write that it will make later."""
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
-    ignores_conditions, bytes_per_second = False, None
+    ignores_conditions, bytes_per_second, write_seconds = False, None, 0
     objects, lock, late, is_late = {}, threading.Lock(), [], staticmethod(lambda key, condition: False)
 
     @classmethod
@@ -39,6 +39,7 @@ class Bucket(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         request = (self.command, self.path, self.headers, self.rfile.read(int(self.headers["Content-Length"] or 0)))
+        time.sleep(self.write_seconds * (self.command == "PUT"))
         if self.command == "PUT" and self.is_late(self.path, self.headers["If-Match"]):
             self.late.append(request)
             status, headers, body = 504, {}, b""

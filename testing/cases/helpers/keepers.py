@@ -2,7 +2,7 @@
 import json, os, random, shutil, signal, time
 from harness import background, get, put
 from helpers.commands import must
-from helpers.lab import PATIENCE, ask, outcome, wait_for
+from helpers.lab import PATIENCE, ask, outcome, start, wait_for
 from helpers.shards import directory
 
 WITH_KEEPERS = ("--keepers", "3")
@@ -77,6 +77,15 @@ def heal(c):
     is_current = lambda it: it["status"] and it["status"]["contents"]["subjects"] > 3 and not it["status"]["contents"]["subjects_behind"]
     assert commits_through(c), f"the logs do not come back to the keepers: {json.dumps(status(c)['logs'])}"
     assert wait_for(lambda: sum(bool(is_current(it)) for it in status(c)["keepers"]) == 3, PATIENCE), "a keeper does not catch up"
+
+
+def start_keeper(c, name, port, machine=None):
+    """As the guide does. Returns what `baton keepers add` takes."""
+    credential, address = f"{c.dir}/{name}.pem", f"127.0.0.1:{port}"
+    must(c, "credential", "issue", c.dir, name, "--role", "keeper", "--output", credential)
+    start(c, name, "keeper", "--credential", credential, "--name", name, "--listen", address, "--dir", f"{c.dir}/keepers/{name}", "--machine", machine or name)
+    assert wait_for(lambda: c.times_logged(name, "keeping"), 30), "a keeper did not start"
+    return f"{name}={address}"
 
 
 def kill(c, *names):

@@ -2,10 +2,9 @@
 import time
 from harness import case
 from helpers.commands import must
-from helpers.keepers import KEEPERS, Load, arguments_of, kill
+from helpers.keepers import KEEPERS, Load, arguments_of, kill, start_keeper
 from helpers.lab import start
 from helpers.links import dropping
-from keepers.members import start_keeper
 
 PROMISE = "B10"
 GROUP = 4242

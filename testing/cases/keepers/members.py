@@ -2,19 +2,10 @@
 import os, shutil, time
 from harness import WITHOUT_KEEPERS, case, get, put
 from helpers.commands import command, must
-from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, problems, status
+from helpers.keepers import KEEPERS, SERVERS, WITH_KEEPERS, Load, arguments_of, commits_through, heal, kill, lose_disk, problems, start_keeper, status
 from helpers.lab import PATIENCE, start, wait_for
 
 PROMISE = "N108"
-
-
-def start_keeper(c, name, port, machine=None):
-    """As the guide does. Returns what `baton keepers add` takes."""
-    credential, address = f"{c.dir}/{name}.pem", f"127.0.0.1:{port}"
-    must(c, "credential", "issue", c.dir, name, "--role", "keeper", "--output", credential)
-    start(c, name, "keeper", "--credential", credential, "--name", name, "--listen", address, "--dir", f"{c.dir}/keepers/{name}", "--machine", machine or name)
-    assert wait_for(lambda: c.times_logged(name, "keeping"), 30), "a keeper did not start"
-    return f"{name}={address}"
 
 
 @case(*WITHOUT_KEEPERS, bug="R1")

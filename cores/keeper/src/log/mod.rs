@@ -11,6 +11,7 @@
 mod closing;
 mod context;
 mod drain;
+mod keeper_set;
 mod members;
 mod owner;
 mod reader;

@@ -14,11 +14,12 @@ use bytes::Bytes;
 
 use super::context::Context;
 use super::drain::Drain;
+use super::keeper_set::{Hold, next_keepers};
 use super::members::{LeftOut, choose_members, is_much_quicker};
 use super::segment::Segment;
 use super::setup::Limits;
 use super::takeover::Inherited;
-use crate::index::{Index, KEEPERS_MAX, Member, Run, weight};
+use crate::index::{Index, Member, Run, weight};
 use crate::message::{Call, KeeperName, Life};
 use crate::notes::Seen;
 use crate::stamp::{Stamp, Writer};
@@ -43,6 +44,7 @@ pub(super) struct Owner {
     pub undrained_bytes: usize,
     pub segment: Option<Segment>,
     left_out: LeftOut,
+    hold: Hold,
     /// The term is about to end, and opens no more segments.
     pub is_leaving: bool,
     drain: Option<Drain>,
@@ -81,6 +83,7 @@ impl Owner {
             undrained: undrained.into_iter().map(|record| (record, now)).collect(),
             segment: None,
             left_out: LeftOut::default(),
+            hold: Hold::default(),
             is_leaving: false,
             drain: None,
             drain_began: now,
@@ -285,7 +288,7 @@ impl Owner {
             self.open_segment().and_then(Segment::waiting_since).map(|it| it + limits.late);
         let drain_at = self.undrained.front().map(|(_, at)| *at + limits.drain);
         let due = late_at.into_iter().chain(drain_at).filter(|at| now < *at);
-        due.chain(self.left_out.next_return(now)).min()
+        due.chain(self.left_out.next_return(now)).chain(self.hold.until).min()
     }
 
     /// Writes late runs under spare names. Returns when the next is due.
@@ -307,7 +310,10 @@ impl Owner {
 
     fn begin_drain(&mut self, now: Tick, cx: &mut Context, out: &mut Vec<Output>) -> Option<Drain> {
         let limits = cx.setup.limits;
-        let keepers = self.next_keepers(cx);
+        let keepers = self.noted.and_then(|_| next_keepers(&self.index, cx));
+        if self.noted.is_some() && self.hold.keeps_back(now, &self.index, cx) {
+            return None;
+        }
         let are_records_due = self.undrained.front().is_some_and(|(_, at)| {
             self.open_segment().is_none()
                 || self.need_drained > self.index.stamp.end
@@ -375,32 +381,6 @@ impl Owner {
         {
             segment.has_ended |= is_much_quicker(&others, &segment.members, cx);
         }
-    }
-
-    /// The set of keepers that is one step nearer to the listed ones, if it may be stored.
-    ///
-    /// Most of the one set and most of the other always share a keeper. So a store that goes back to an
-    /// earlier set is found out by that set, since it has noted a later swap before the next step was taken.
-    fn next_keepers(&self, cx: &Context) -> Option<Vec<KeeperName>> {
-        let present = &self.index.keepers;
-        if self.noted.is_none()
-            || cx.listed.is_empty()
-            || cx.listed.iter().map(|it| &it.name).eq(present)
-        {
-            return None;
-        }
-        let stamp = Some(self.index.stamp);
-        let is_noted = |keepers: &[KeeperName]| cx.notes.noted_by_most(keepers) == stamp;
-        let absent = Vec::from_iter(cx.listed_names().filter(|it| !present.contains(it)));
-        let mut next = present.clone();
-        if absent.is_empty() || present.len() == KEEPERS_MAX {
-            next.remove(present.iter().position(|it| cx.listed_names().all(|name| name != *it))?);
-        } else {
-            // One with no note would count as a lost disk.
-            next.push(absent.into_iter().find(|it| is_noted(std::slice::from_ref(it)))?);
-            next.sort();
-        }
-        (is_noted(present) && is_noted(&next)).then_some(next)
     }
 
     pub fn check_invariants(&self) {

@@ -784,3 +784,41 @@ fn a_log_goes_on_while_the_store_keeps_its_index_waiting() {
         assert!(refusals == 0, "it has taken no records");
     });
 }
+
+/// Without three members, each drain begins as the last one ends.
+#[test]
+fn a_log_that_is_never_idle_replaces_a_dead_keeper() {
+    for lag in [Duration::ZERO, 2 * LIMITS.late, 3 * LIMITS.repeat / 2] {
+        let (mut world, server) = serving(4);
+        world.list(&[0, 1, 2]);
+        world.run(50);
+        world.kill_keeper(0);
+        world.lags.insert(3, lag);
+        let work = |world: &mut World| {
+            for _ in 0..500 {
+                world.append(server, 40);
+                world.step();
+            }
+        };
+        work(&mut world);
+        world.list(&[1, 2, 3]);
+        work(&mut world);
+        assert_eq!(world.index().keepers, [1, 2, 3].map(name), "with a lag of {lag:?}");
+    }
+}
+
+#[test]
+fn a_new_keeper_that_is_dead_holds_up_no_commit() {
+    let (mut world, server) = serving(4);
+    world.list(&[0, 1, 2]);
+    world.run(50);
+    [0, 3].into_iter().for_each(|it| world.kill_keeper(it));
+    world.list(&[0, 1, 2, 3]);
+    world.run(50);
+    world.longest_wait = Duration::ZERO;
+    for _ in 0..500 {
+        world.append(server, 40);
+        world.step();
+    }
+    assert!(world.longest_wait < 2 * LIMITS.late, "{:?}", world.longest_wait);
+}

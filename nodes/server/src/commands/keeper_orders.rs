@@ -10,13 +10,12 @@ use baton_net::keepers::{self, Keeper, KeeperReport, KeeperStatus};
 use baton_net::security::Credential;
 use baton_net::{AdminClient, Cluster, Dialer, clock};
 use baton_protocol::{Level, ShardId};
-use baton_store::{StoreOp, StoreReply};
 use tokio::time::{sleep, timeout};
 
 use super::upgrade;
 use crate::identity::FileSystem;
 use crate::identity::revocations::hand_over;
-use crate::stored::{self, Roster, Superblock, credentials};
+use crate::stored::{Roster, Superblock, credentials, logs};
 
 /// A keeper that has only just started, on a busy machine, may take seconds to answer.
 const FOUNDING: Duration = Duration::from_secs(20);
@@ -136,6 +135,37 @@ impl KeeperOrders {
         Ok(())
     }
 
+    /// Waits until every running log has these keepers. Returns the shards that do not run, and still lack one.
+    pub async fn await_logs(&self, named: &[KeeperAt]) -> anyhow::Result<Vec<ShardId>> {
+        // An index that names none will name all that are listed.
+        let lacks = |index: &Index| {
+            !index.keepers.is_empty()
+                && named.iter().any(|it| !index.keepers.contains(&it.name.as_str().into()))
+        };
+        // A running log swaps its index at least twice in a read lease.
+        let still = self.file_system.superblock.leases.read + STARTING;
+        let deadline = clock::tick() + LEAVING.max(2 * still);
+        let (mut before, mut changed) = (Vec::new(), clock::tick());
+        loop {
+            let behind = self.indexes().await?.into_iter().filter(|(_, index)| lacks(index));
+            let behind = Vec::from_iter(behind.map(|(shard, index)| (shard, index.stamp)));
+            let shards = Vec::from_iter(behind.iter().map(|(shard, _)| *shard));
+            if behind != before {
+                (before, changed) = (behind, clock::tick());
+            }
+            if shards.is_empty() || clock::tick() - changed > still {
+                return Ok(shards);
+            }
+            ensure!(
+                clock::tick() < deadline,
+                "the keepers are listed, but not yet used by {}. Check that the servers reach them, and \
+                 what `baton status` says. Then give this command again",
+                logs::name_shards(&shards)
+            );
+            sleep(GLANCE).await;
+        }
+    }
+
     /// Returns once no log needs the keeper, which may then be stopped. It need not be running.
     pub async fn remove(&self, name: &str) -> anyhow::Result<()> {
         let store = &*self.file_system.store;
@@ -203,16 +233,12 @@ impl KeeperOrders {
     }
 
     async fn a_log_that_needs(&self, name: &str) -> anyhow::Result<Option<ShardId>> {
-        for shard in self.roster().await?.shards() {
-            let read = StoreOp::Get { key: Index::key(shard) };
-            if let StoreReply::Found { body, .. } =
-                stored::execute(&*self.file_system.store, read).await?
-                && Index::open(shard, &body)?.keepers.contains(&name.into())
-            {
-                return Ok(Some(shard));
-            }
-        }
-        Ok(None)
+        let mut indexes = self.indexes().await?.into_iter();
+        Ok(indexes.find(|(_, it)| it.keepers.contains(&name.into())).map(|(shard, _)| shard))
+    }
+
+    async fn indexes(&self) -> anyhow::Result<Vec<(ShardId, Index)>> {
+        logs::indexes(&*self.file_system.store, self.roster().await?.shards()).await
     }
 
     async fn survey(&self, keepers: &[Keeper], patience: Duration) -> Vec<KeeperReport> {

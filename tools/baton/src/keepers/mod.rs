@@ -3,7 +3,7 @@
 mod watching;
 
 use anyhow::{Context, ensure};
-use baton_server::{KeeperAt, KeeperOrders, Repaired, repair_logs};
+use baton_server::{KeeperAt, KeeperOrders, Repaired, name_shards, repair_logs};
 use serde_json::json;
 use watching::describe;
 pub use watching::describe_with_logs;
@@ -108,8 +108,15 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             });
         }
         Verb::Add { store, keepers } => {
-            open(store).await?.add(&keepers).await?;
-            say!("Added. The logs take them up within seconds, as `baton status` shows.");
+            let orders = open(store).await?;
+            orders.add(&keepers).await?;
+            match &orders.await_logs(&keepers).await?[..] {
+                [] => say!("Added. `baton status` shows through which keepers each log commits."),
+                idle => say!(
+                    "Listed. Nothing runs {}, so they count there only after the next start.",
+                    name_shards(idle)
+                ),
+            }
         }
         Verb::Remove { store, name } => {
             open(store).await?.remove(&name).await?;
@@ -121,6 +128,8 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             ensure!(is_listed, "no keeper is named {old:?}; `baton keepers list` shows them");
             orders.add(std::slice::from_ref(&new)).await?;
             if new.name != old {
+                // No segment names a keeper that is leaving, so commits would go through the store meanwhile.
+                orders.await_logs(std::slice::from_ref(&new)).await?;
                 orders.remove(&old).await?;
             }
             say!("Replaced. No log needs the earlier {old}, so it may be stopped.");

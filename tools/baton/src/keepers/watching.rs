@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_net::keepers::{KeeperReport, KeeperStatus, LogReport, Overview};
+use baton_net::keepers::{Keeper, KeeperReport, KeeperStatus, LogReport, Overview};
 use baton_net::problems::Problem;
 use baton_server::KeeperProcess;
 use bytesize::ByteSize;
@@ -41,7 +41,7 @@ pub fn describe_with_logs(Overview { keepers, logs }: &Overview) -> String {
     }
     let mut shards = BTreeMap::<_, Vec<_>>::new();
     for LogReport { shard, replication, .. } in logs {
-        let way = match &replication.waits {
+        let mut way = match &replication.waits {
             Some(wait) => format!("waiting, since {wait}"),
             None if replication.members.is_empty() => "committing through the store".into(),
             None => {
@@ -49,6 +49,15 @@ pub fn describe_with_logs(Overview { keepers, logs }: &Overview) -> String {
                 format!("committing through {}", Vec::from_iter(members).join(", "))
             }
         };
+        let has = |name: &str| replication.keepers.iter().any(|it| *it.0 == *name);
+        let unlike =
+            keepers.iter().map(|it| &it.keeper).filter(|it| has(&it.name) == it.is_leaving);
+        for Keeper { name, is_leaving, .. } in unlike.filter(|_| !replication.keepers.is_empty()) {
+            way += &format!(
+                "; {} {name}",
+                if *is_leaving { "still needing" } else { "not yet counting" }
+            );
+        }
         shards.entry(way).or_default().push(shard.to_string());
     }
     let lines = shards.iter().map(|(way, shards)| {
