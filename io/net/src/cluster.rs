@@ -82,11 +82,20 @@ impl Cluster {
         self.hosts.get(&shard).map_or(0, |host| host.term)
     }
 
+    pub(crate) fn has_the_roster_of(&self, other: &Cluster) -> bool {
+        (self.revision, &self.servers, &self.gateways, &self.vacant)
+            == (other.revision, &other.servers, &other.gateways, &other.vacant)
+    }
+
+    pub(crate) fn take_the_roster_of(&mut self, other: &Cluster) {
+        (self.revision, self.servers) = (other.revision, other.servers.clone());
+        (self.gateways, self.vacant) = (other.gateways.clone(), other.vacant.clone());
+    }
+
     /// Keeps the later of each fact, because `other` may come from a server that is cut off.
     pub(crate) fn merge(&mut self, other: Cluster) {
         if other.revision > self.revision {
-            (self.revision, self.servers) = (other.revision, other.servers);
-            (self.gateways, self.vacant) = (other.gateways, other.vacant);
+            self.take_the_roster_of(&other);
         }
         // These have no order, and a wrong one only costs time until the next news.
         self.claimants = other.claimants;

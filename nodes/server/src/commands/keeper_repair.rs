@@ -56,7 +56,12 @@ pub async fn repair_logs(url: &str) -> anyhow::Result<Vec<Repaired>> {
     // Keepers that know of the next shard show that the store is older than that one.
     let shards =
         (0..=roster.shards().count() as u16).filter(|it| *it < ShardId::LIMIT).map(ShardId);
-    for (mut log, finding) in try_join_all(shards.map(examine)).await? {
+    let examined = try_join_all(shards.map(examine)).await?;
+    // It comes first, since a repair that is interrupted may find nothing left to do.
+    if examined.iter().any(|(_, finding)| matches!(finding, Finding::Ready { .. })) {
+        Roster::reissue(store).await?;
+    }
+    for (mut log, finding) in examined {
         let (shard, Finding::Ready { records }) = (log.shard, finding) else { continue };
         log.core.go_ahead(clock::tick());
         let unfinished =

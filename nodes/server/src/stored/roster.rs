@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use baton_keeper::log::Listed;
 use baton_net::admin::{Order, Orders};
 use baton_net::keepers::Keeper;
-use baton_net::{Gateway, Server};
+use baton_net::{Gateway, Server, clock};
 use baton_protocol::codec::{Damaged, unseal};
 use baton_protocol::{Level, Rates, ShardId};
 use baton_store::{Condition, Store, StoreError, Version};
@@ -17,6 +17,8 @@ use crate::stored::{self, Object};
 
 pub(crate) const KEY: &str = "roster";
 const ATTEMPTS: u64 = 200;
+/// In revisions: more than an hour by the clock.
+const LEAP: u64 = 1 << 32;
 /// The roster travels in one message.
 const PINNED_MAX: usize = 10_000;
 const GATEWAYS_MAX: usize = 512;
@@ -25,6 +27,7 @@ const CLIENT_NAME_MAX: usize = 512;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
+    /// Rises with every change, and beyond those that the store may have lost by going back.
     pub revision: u64,
     /// In order of shard, from zero. From level 15 on, a drained shard may have none.
     pub servers: Vec<Server>,
@@ -95,6 +98,11 @@ impl Object for Roster {
     }
 }
 
+/// Microseconds since 1970, which a reader of JSON still takes exactly.
+fn revision_by_the_clock() -> u64 {
+    u64::try_from(clock::wall().0 / 1000).unwrap_or_default()
+}
+
 impl Roster {
     /// A file system has a roster from its format on, so that a lost one is never taken for empty:
     /// servers would then be given each other's shards, and some shards no server.
@@ -124,7 +132,7 @@ impl Roster {
             if after == before {
                 return Ok(after);
             }
-            after.revision = before.revision + 1;
+            after.revision = after.revision.max(before.revision + 1).max(revision_by_the_clock());
             match stored::put(store, KEY, &after, Condition::Matches(version)).await {
                 Ok(()) => return Ok(after),
                 Err(StoreError::Lost) => {}
@@ -136,6 +144,15 @@ impl Roster {
             tokio::time::sleep(Duration::from_millis(fastrand::u64(..10 * attempt.min(20)))).await;
         }
         bail!("too many servers are changing the roster at once; try again")
+    }
+
+    /// After the store has gone back, makes those that know of a later roster take this one, whatever the clocks say.
+    pub(crate) async fn reissue(store: &dyn Store) -> anyhow::Result<()> {
+        let leap = |roster: &mut Roster| {
+            roster.revision = roster.revision.max(revision_by_the_clock()) + LEAP;
+            Ok(())
+        };
+        Roster::update(store, leap).await.map(drop)
     }
 
     pub fn vacant(&self) -> Vec<ShardId> {
