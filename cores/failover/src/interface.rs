@@ -110,7 +110,7 @@ pub enum Input {
         shard: ShardId,
         run: Run,
     },
-    /// Whether too few keepers vouch to this server for it to start a shard.
+    /// Whether too few keepers vouch to this server for it to start a shard. Only given if there are keepers.
     LacksKeepers(bool),
     /// The servers that get far less of their processors than most, from now on.
     Slow(BTreeSet<ShardId>),
@@ -131,6 +131,7 @@ pub enum Input {
     /// The store has answered, but not with a claim.
     ClaimIsDamaged(ShardId),
     WholeStoreTried(Result<(), NoAnswer>),
+    KeepersCalled(Result<(), NoAnswer>),
     StoreHeartbeatWritten(Result<(), NoAnswer>),
     StoreHeartbeatRead {
         server: ShardId,
@@ -138,7 +139,7 @@ pub enum Input {
     },
 }
 
-/// Each effect on the store must be answered exactly once, if only with [`NoAnswer`].
+/// Each effect on the store or the keepers must be answered exactly once, if only with [`NoAnswer`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
     /// To every other server. It may be lost.
@@ -152,6 +153,8 @@ pub enum Effect {
     ReadStoreHeartbeat(ShardId),
     /// Have every part of the store answer this server. Answered by [`Input::WholeStoreTried`].
     TryWholeStore,
+    /// Have most keepers answer this server. Answered by [`Input::KeepersCalled`].
+    CallKeepers,
     /// Run the shard here, unless its claim has passed the term `succeeds`.
     Start { shard: ShardId, succeeds: u64, sighting: Option<Sighting>, reason: Reason },
     /// Tell the shard that another server may be about to take it. Repeated while that is so.

@@ -13,6 +13,7 @@
 //! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
 //! | Nothing, but it stands in for a server that is back | That server asks it to resign, once all of the store answers it | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
+//! | Anything but death, while most keepers are away | The keepers do not answer them either | Nobody |
 //!
 //! A server that keeps failing would stop a shard for good if it got it each time, since every
 //! successor first waits out a read lease. So one that has just started or woken, or does not run
@@ -32,6 +33,7 @@
 mod interface;
 mod peers;
 mod queue;
+mod roll_call;
 mod stalls;
 mod store_heartbeats;
 mod trial;
@@ -44,6 +46,7 @@ pub use interface::*;
 
 use crate::peers::{PROBATION, Peers};
 use crate::queue::{Load, queue_for};
+use crate::roll_call::RollCall;
 use crate::stalls::Stalls;
 use crate::store_heartbeats::{OUTAGE, StoreHeartbeats};
 use crate::trial::Trial;
@@ -86,6 +89,7 @@ pub struct FailoverMonitor {
     fit_since: Option<Tick>,
     /// A shard that it started meanwhile would only wait.
     lacks_keepers_since: Option<Tick>,
+    roll_call: RollCall,
     trial: Trial,
     slow: BTreeSet<ShardId>,
     shards: BTreeMap<ShardId, Ward>,
@@ -132,6 +136,7 @@ impl FailoverMonitor {
             store_heartbeats: StoreHeartbeats::default(),
             fit_since: None,
             lacks_keepers_since: None,
+            roll_call: RollCall::default(),
             trial: Trial::default(),
             slow: BTreeSet::new(),
             shards: BTreeMap::new(),
@@ -249,6 +254,7 @@ impl FailoverMonitor {
                 self.note(shard, &run);
             }
             Input::LacksKeepers(lacks) => {
+                self.roll_call.has_keepers = true;
                 self.lacks_keepers_since = lacks.then(|| self.lacks_keepers_since.unwrap_or(now));
             }
             Input::Slow(servers) => self.slow = servers,
@@ -263,6 +269,10 @@ impl FailoverMonitor {
             }
             Input::Claim { shard, claim } => self.consider(shard, claim, out),
             Input::WholeStoreTried(result) => self.trial.ended(now, result),
+            Input::KeepersCalled(result) => {
+                self.roll_call.ended(now, result);
+                self.hurried = true;
+            }
             Input::ClaimIsDamaged(shard) => self.meet_damage(shard),
             Input::StoreHeartbeatWritten(result) => self.store_heartbeats.written(now, result),
             Input::StoreHeartbeatRead { server, store_heartbeat } => {
@@ -422,12 +432,17 @@ impl FailoverMonitor {
             ward.wanting = unchanged.or(reason.map(|reason| (reason, now)));
             ward.stands_in &= unchanged.is_some();
             let Some((reason, since)) = ward.wanting else { continue };
+            let may_be_served = reason != Reason::Abandoned
+                && ward.host.server != me
+                && !self.peers.has_refused(ward.host.server);
+            out.extend(may_be_served.then(|| self.roll_call.pursue(now)).flatten());
+            let may_take = !may_be_served || self.roll_call.is_answered(now);
             let is_asked_for = self.peers.ally(now, ward.host.server).is_some();
             let wait = match reason {
                 Reason::Own | Reason::HostCrowded if is_asked_for => {
                     // While the store keeps this server waiting, another would take the shard, and
                     // be asked to resign in its turn.
-                    if !ward.reading_claim {
+                    if may_take && !ward.reading_claim {
                         self.wants.insert(shard);
                     }
                     (self.config.leases.read * RESIGNATION).max(PROBATION + self.config.leases.read)
@@ -443,7 +458,7 @@ impl FailoverMonitor {
             let wait = wait
                 + self.stalls.lenience(now) * u32::from(may_be_busy)
                 + STRUGGLE * u32::from(is_struggling);
-            if now >= since + wait && now >= ward.not_before && !ward.reading_claim {
+            if may_take && now >= since + wait && now >= ward.not_before && !ward.reading_claim {
                 ward.reading_claim = true;
                 out.push(Effect::ReadClaim(shard));
             }

@@ -35,6 +35,8 @@ struct Farm {
     /// The keepers vouch to none of these servers, so on them the terms that are `unvouched` do not serve.
     lack_keepers: BTreeSet<u16>,
     unvouched: BTreeSet<(ShardId, u64)>,
+    /// Most keepers have gone, which only those that `lack_keepers` have noticed. Their logs stand still.
+    keepers_gone_since: Option<Tick>,
     /// Heartbeats to this server take so long.
     lagging: Option<(u16, Duration)>,
     /// Each with when it arrives.
@@ -105,13 +107,14 @@ impl Farm {
         }
         let stalled_for = server.stalled.map_or(Duration::ZERO, |since| now - since);
         let lacks_keepers = self.lack_keepers.contains(&id);
+        let log_waits_for = self.keepers_gone_since.filter(|_| lacks_keepers).map(|it| now - it);
         server.inbox.push(Input::LacksKeepers(lacks_keepers));
         for (&shard, &term) in &server.runs {
             let run = Run {
                 term,
                 serving: stalled_for < Leases::default().read
                     && !(lacks_keepers && self.unvouched.contains(&(shard, term))),
-                stalled_for,
+                stalled_for: stalled_for.max(log_waits_for.unwrap_or_default()),
                 is_refused: false,
                 is_cut_off: false,
                 position: 0,
@@ -155,6 +158,10 @@ impl Farm {
             }
             Effect::Warn(_) => server.warned = self.now,
             Effect::Stop(shard) => drop(server.runs.remove(&shard)),
+            Effect::CallKeepers => {
+                let answer = self.keepers_gone_since.is_none() && !self.lack_keepers.contains(&id);
+                server.inbox.push(Input::KeepersCalled(answer.then_some(()).ok_or(NoAnswer)))
+            }
             effect if server.stalled.is_some() => server.waiting.push(effect),
             Effect::ReadClaim(_) if self.cannot_read_claims == Some(id) => {
                 server.waiting.push(effect)
@@ -642,6 +649,39 @@ fn a_shard_that_waits_for_keepers_goes_to_a_server_that_reaches_them_and_stays()
     farm.unvouched.insert((ShardId(1), farm.claims[&ShardId(1)].term));
     farm.run(30.0);
     assert!(!farm.hosts().contains(&1) && farm.takeovers == 1, "{:?}", farm.hosts());
+}
+
+#[test]
+fn a_host_that_is_the_first_to_miss_the_keepers_keeps_its_shard() {
+    let mut farm = Farm::of(3);
+    farm.keepers_gone_since = Some(farm.now);
+    farm.run(2.0);
+    farm.lack_keepers.insert(1);
+    farm.run(10.0);
+    assert_eq!(farm.takeovers, 0);
+}
+
+#[test]
+fn a_paused_host_loses_its_shard_only_once_the_keepers_are_back() {
+    let mut farm = Farm::of(3);
+    farm.keepers_gone_since = Some(farm.now);
+    farm.pause(0, true);
+    farm.run(10.0);
+    assert_eq!(farm.takeovers, 0);
+    farm.keepers_gone_since = None;
+    farm.run(1.0);
+    assert!(!farm.hosts().contains(&0));
+}
+
+#[test]
+fn a_server_that_has_yet_to_miss_the_keepers_does_not_ask_for_its_shard() {
+    let mut farm = Farm::of(3);
+    farm.kill(1);
+    farm.run(3.0);
+    farm.keepers_gone_since = Some(farm.now);
+    farm.start(1);
+    farm.run(30.0);
+    assert_eq!((farm.takeovers, farm.resignations), (1, 0));
 }
 
 impl Farm {

@@ -1,8 +1,8 @@
 """A shard must stay with, or go to, a server that can serve it, whatever has become of the keepers."""
-import time
+import signal, time
 from harness import case
 from helpers.commands import must
-from helpers.keepers import KEEPERS, Load, arguments_of, kill, start_keeper
+from helpers.keepers import KEEPERS, Load, arguments_of, heal, kill, start_keeper
 from helpers.lab import start
 from helpers.links import dropping
 
@@ -44,3 +44,14 @@ def server_restarts_after_all_keepers_are_replaced(c):
     kill(c, *KEEPERS), time.sleep(HOMECOMING)
     kill(c, "a", "server-1"), start(c, "server-1", *arguments), time.sleep(HOMECOMING)
     return load.symptom("after a server's restart")
+
+
+@case("--read-lease", "1s", bug="H3004")
+def paused_host_keeps_its_shard_while_most_keepers_are_away(c):
+    load = Load(c)
+    kill(c, *KEEPERS[:2])
+    # On a busy machine a takeover may have been under way, which now waits for the keepers.
+    while not load.advances():
+        heal(c), kill(c, *KEEPERS[:2])
+    c.signal("server-0", signal.SIGSTOP), time.sleep(4), c.signal("server-0", signal.SIGCONT)
+    return load.symptom("after a pause of a server")

@@ -7,6 +7,9 @@ use std::time::Duration;
 use baton_keeper::log::Wait;
 use baton_net::keepers::{self, KeeperReport, LogReport};
 use baton_net::problems::Kind;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use crate::host::Hosting;
@@ -15,6 +18,8 @@ use crate::node::{FIRST_SHARD, Node};
 /// A takeover that goes well waits for the keepers for less than this.
 const LOG_GAP: Duration = Duration::from_millis(500);
 const SURVEY_GAP: Duration = Duration::from_secs(2);
+/// A server that is short of processors needs long for a handshake.
+const ROLL_CALL: Duration = Duration::from_secs(2);
 const FILE_SYSTEM: &str = "the file system";
 
 pub fn start(hosting: &Arc<Hosting>) {
@@ -39,6 +44,20 @@ pub fn logs(hosting: &Hosting) -> Vec<LogReport> {
 pub async fn survey(node: &Node) -> Vec<KeeperReport> {
     let (keepers, cluster) = (node.roster.borrow().keepers.clone(), node.dialer.cluster());
     keepers::survey(&keepers, &cluster.identity, &node.admission.own, keepers::REPORT).await
+}
+
+/// Returns as soon as they have.
+pub async fn do_most_answer(node: &Node) -> bool {
+    let (mut listed, cluster) = (node.roster.borrow().keepers.clone(), node.dialer.cluster());
+    listed.retain(|it| !it.is_leaving);
+    let answers = async |keeper| {
+        let (one, identity) = (std::slice::from_ref(keeper), &cluster.identity);
+        let reports = keepers::survey(one, identity, &node.admission.own, ROLL_CALL).await;
+        reports.iter().all(|it| it.fault().is_none())
+    };
+    let (answers, most) =
+        (FuturesUnordered::from_iter(listed.iter().map(answers)), listed.len() / 2 + 1);
+    listed.is_empty() || answers.filter(|it| ready(*it)).take(most).count().await == most
 }
 
 async fn watch_logs(hosting: Arc<Hosting>) {

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use crate::health::keeper_watch;
 use crate::host::{Command, Hosted, Hosting};
 use crate::membership::gossip::{self, Gossiper};
 use crate::node::Node;
@@ -115,7 +116,9 @@ pub async fn run(
     let mut batch = Vec::new();
     loop {
         watch.meet_new_servers();
-        watch.step(Input::LacksKeepers(watch.node.lacks_keepers.load(Relaxed)));
+        if watch.node.level().has_keepers() {
+            watch.step(Input::LacksKeepers(watch.node.lacks_keepers.load(Relaxed)));
+        }
         batch.drain(..).for_each(|news| watch.hear(news));
         let now = clock::tick();
         let wake = watch.monitor.poll(now, &mut watch.effects);
@@ -234,6 +237,10 @@ impl FailoverDriver {
             Effect::TryWholeStore => {
                 self.ask_store(async move { Input::WholeStoreTried(try_every_daemon(&node).await) })
             }
+            Effect::CallKeepers => self.ask_store(async move {
+                let have_answered = keeper_watch::do_most_answer(&node).await;
+                Input::KeepersCalled(have_answered.then_some(()).ok_or(NoAnswer))
+            }),
             Effect::Start { shard, succeeds, sighting, reason } => {
                 info!(%shard, from = node.host_name(shard), %reason, "taking a shard");
                 match Hosted::start(hosting.clone(), shard, succeeds, sighting) {

@@ -163,6 +163,7 @@ impl Driver {
                     }
                 })
             }
+            Effect::CallKeepers => unreachable!("this monitor is told of no keepers"),
             Effect::TryWholeStore => self
                 .ask_store(StoreOp::Get { key: baton_shard::log_end_copy_key(from) }, |result| {
                     Input::WholeStoreTried(result.map(drop).map_err(|_| NoAnswer))
