@@ -73,9 +73,9 @@ def copy_after_a_crash_is_adopted_only_on_an_order(c):
 
 @case("--mounts", "0", bug="L3001")
 def stop_outlasts_a_stall_of_the_store(c):
-    url = bucket(c)
+    bucket(c)
     shutil.copy(c.dir + "/s3.env", conf := os.path.dirname(c.dir) + "/s3.env")
-    start_again_on(c, url := f"s3://b?conf={conf}")
+    start_again_on(c, f"s3://b?conf={conf}")
     [server] = as_children(c, ["server-0"])
     put(c.a + "/frame", b"pixels"), stop(c, "mount-0")
     with Bucket.lock:
