@@ -27,6 +27,8 @@ It is only a shortcut. If a block is missing, a gateway is old or over its limit
 
 The last two rows are of debug builds. The third is `239075f7`: it halved a flush that took long, which on a store with slow answers only made it idle.
 
+**(The figures for radosgw were those of a bug, [P3702](bugs/W3205-copy-of-a-damaged-block.md), and the hard links are gone.)**
+
 **On radosgw, `CopyObject` is slower than reading and writing, by a fifth to two fifths, where the network is free.** We look at the target before, since a gateway must replace nothing and few servers take a condition on a copy. We look again afterwards, since a copy can fail after its status has been sent.
 We kept it, because it is the only way in which a client with the store's keys moves no bytes, and a real network is not free. We have not measured it on one.
 

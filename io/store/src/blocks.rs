@@ -36,8 +36,7 @@ pub async fn create_block(store: &dyn Store, key: String, body: Bytes) -> Result
     }
 }
 
-/// Returns false if the original is missing, or is found to be damaged. A store that copies by itself
-/// does not look.
+/// Returns false if the original is missing or damaged.
 pub async fn copy_block(
     store: &dyn Store,
     original: Original,

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use baton_client_core::{Excerpt, Write};
+use baton_client_core::{Edit, Excerpt, Write};
 use baton_protocol::{Error as Refusal, WINDOW};
 use bytes::Bytes;
 
-use crate::copy_pace::{Copies, Pace, WINDOWS_MAX, WINDOWS_MIN};
+use crate::copy_pace::{Pace, WINDOWS_MAX, WINDOWS_MIN};
 use crate::{Error, File, PastNode, Result, SnapshotTree};
 
 /// A file that is copied. It gives nothing of a file that lacks a write which this machine has lost.
@@ -17,21 +17,6 @@ use crate::{Error, File, PastNode, Result, SnapshotTree};
 pub enum Reader<'a> {
     Live(&'a File),
     Past(&'a SnapshotTree, &'a PastNode),
-}
-
-/// The beginning of a range of a file. It is empty only at the file's end.
-pub enum Part {
-    Excerpt(Excerpt),
-    Bytes(Bytes),
-}
-
-impl Part {
-    pub fn is_empty(&self) -> bool {
-        match self {
-            Part::Excerpt(it) => it.range.is_empty(),
-            Part::Bytes(it) => it.is_empty(),
-        }
-    }
 }
 
 impl Reader<'_> {
@@ -64,20 +49,14 @@ impl Reader<'_> {
 }
 
 impl File {
-    /// Writes the part at `offset`, and returns how many bytes that were. Of an excerpt it writes only the
-    /// beginning, durably and atomically. That may be nothing, and the caller then puts a [window](Reader::window).
-    pub async fn put(&self, offset: u64, part: Part) -> Result<u64> {
-        match part {
-            Part::Excerpt(excerpt) => self.copy(offset, &excerpt).await,
-            Part::Bytes(bytes) => {
-                self.write(offset, bytes.clone()).await.map(|()| bytes.len() as u64)
-            }
-        }
-    }
-
-    async fn copy(&self, offset: u64, excerpt: &Excerpt) -> Result<u64> {
-        let driver = self.client.driver();
-        let (Copies { under_way, pace }, host) = (self.client.copies(), &driver.host);
+    /// Returns how many of the excerpt's first bytes are now at `offset`.
+    pub(crate) async fn copy(
+        &self,
+        write: fn(Edit) -> Write,
+        offset: u64,
+        excerpt: &Excerpt,
+    ) -> Result<u64> {
+        let (pace, host) = (self.client.copy_pace(), &self.client.driver().host);
         let Pace { windows, resumes } = *pace.lock();
         let Some(copy) = excerpt.copy_to(offset, windows.into()).filter(|_| host.now() >= resumes)
         else {
@@ -86,9 +65,8 @@ impl File {
         let range = copy.range();
         let len = range.end - range.start;
         let taken = len.div_ceil(WINDOW) as u32;
-        let _room = under_way.acquire_many(taken).await;
         let began = host.now();
-        match self.change(Write::Copy(copy)).await {
+        match self.change(write(Edit::Copy(copy))).await {
             Err(Error::Refused(Refusal::Raced)) => {
                 pace.lock().resumes = host.now() + host.leases().read;
                 return Ok(0);

@@ -11,7 +11,7 @@ fn imports_run_one_way() {
         "options", "driver",
         "copy_pace", "client",
         "file", "names", "losses", "calls", "handover",
-        "admin", "volumes", "snapshots", "snapshot_tree", "copies", "events", "paths",
+        "admin", "volumes", "snapshots", "snapshot_tree", "copies", "parts", "events", "paths",
         "routing", "real",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);

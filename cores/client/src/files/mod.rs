@@ -41,7 +41,7 @@ pub use self::state::copy::{Copy, Excerpt};
 pub use self::state::hold::Tenure;
 pub use self::state::loan::Borrower;
 use self::state::watch::Watchers;
-pub use self::state::write::Write;
+pub use self::state::write::{Edit, Write};
 use self::timers::Timers;
 use crate::extents::KnownLayout;
 use crate::session::Session;

@@ -163,7 +163,7 @@ impl Files {
                 _ if write.end() > FILE_SIZE_MAX => Err(Refusal::TooLarge.into()),
                 Access::Write => {
                     opening.has_written = true;
-                    opening.has_placed |= !matches!(write, Write::Append(_) | Write::AtTheEnd(..));
+                    opening.has_placed |= !write.is_an_append();
                     opening.fail_next_write.take().map_or(Ok(id), Err)
                 }
             });

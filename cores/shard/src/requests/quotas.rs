@@ -3,7 +3,7 @@
 
 use baton_protocol::message::Fact;
 use baton_protocol::volume::{Nearing, Usage};
-use baton_protocol::{AttrChange, Error, Id, Op, Outcome};
+use baton_protocol::{AttrChange, Error, Id, Op, Outcome, Source};
 
 use super::{Handler, Response};
 use crate::namespace::Draft;
@@ -31,11 +31,13 @@ impl Handler<'_> {
                     let inodes = [self.draft().inode(id)?, draft.inode(id)?];
                     removed = Some(inodes.map(|it| Usage { bytes: it.stored as i64, files: 0 }));
                 }
-                if flush.is_awaited && flush.size_at_least > 0 {
+                let has_data = flush.extents.iter().any(|it| it.source != Source::Hole);
+                if flush.is_awaited && has_data {
+                    needs = removed.map_or(draft.change.growth(), |[before, after]| after - before);
+                } else if flush.is_awaited {
+                    // A `fallocate` asks whether there is room for what it adds to the size.
                     let size = self.draft().inode(id)?.size;
                     needs.bytes = flush.size_at_least.saturating_sub(size) as i64;
-                } else if flush.is_awaited {
-                    needs = removed.map_or(draft.change.growth(), |[before, after]| after - before);
                 }
             }
             // A hole is free. But a mapping can fill it, and no store into one can be refused.

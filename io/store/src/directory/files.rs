@@ -93,23 +93,6 @@ impl Files {
         .map_err(failure)
     }
 
-    /// A block never changes, so a hard link is as good as a copy.
-    pub fn duplicate(&self, block: &crate::Duplicate) -> Result<bool, StoreError> {
-        self.check_present().map_err(failure)?;
-        let (from, to) = (self.path_of(&block.from), self.path_of(&block.to));
-        let link = || {
-            let file = File::open(&from)?;
-            settle::new_folders(&self.root, to.parent().unwrap_or(&self.root), self.keeper)?;
-            let is_whole = file.metadata()?.len() == block.len;
-            is_whole.then(|| fs::hard_link(&from, &to).map(|()| file)).transpose()
-        };
-        let Ok(Some(file)) = link() else { return Ok(false) };
-        file.sync_all()
-            .and_then(|()| settle::sync_folder_of(&self.root, &to))
-            .map_err(unavailable)?;
-        Ok(true)
-    }
-
     /// Every object takes an inode, so the disk is as full as its bytes or its inodes are.
     pub fn usage(&self) -> io::Result<Usage> {
         let (mut bytes, inodes) = self.room()?;

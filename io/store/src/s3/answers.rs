@@ -15,6 +15,7 @@ use object_store::client::{
 use reqwest::Method;
 use reqwest::header::{CACHE_CONTROL, HeaderValue};
 
+use super::copies::NOTE_HEADER;
 use super::errors::element;
 
 /// S3 servers number their answers, and web servers do not.
@@ -72,13 +73,19 @@ async fn fits(request: HttpRequest, answer: &mut HttpResponse) -> Result<bool, H
         (Method::DELETE, 200) => {
             answer.headers().contains_key(MARK) && text(answer).await?.is_empty()
         }
+        // A copy's tag is in the body, and so is an error that has come after the status.
+        (Method::PUT, 200) if request.headers().contains_key("x-amz-copy-source") => {
+            let text = text(answer).await?;
+            ["</CopyObjectResult>", "</Error>"].iter().any(|it| text.trim_end().ends_with(it))
+        }
         (Method::PUT, 200..=299) => {
             // The tag of an encrypted object is no hash of what was sent.
             let is_encrypted = (answer.headers().keys())
                 .any(|name| name.as_str().starts_with("x-amz-server-side-encryption"));
+            let noted = request.headers().get(NOTE_HEADER).and_then(|it| hash(it.to_str().ok()?));
             let sent = request.into_body().collect().await?.to_bytes();
-            let is_of_ours = |tag| tag == u128::from_be_bytes(Md5::digest(&sent).into());
-            hash_in_tag(answer).is_some_and(|tag| is_encrypted || is_of_ours(tag))
+            let ours = || noted.unwrap_or_else(|| u128::from_be_bytes(Md5::digest(&sent).into()));
+            hash_in_tag(answer).is_some_and(|tag| is_encrypted || tag == ours())
                 && text(answer).await?.is_empty()
         }
         (Method::GET, 200) if is_listing => {
@@ -109,8 +116,11 @@ fn header<'a>(answer: &'a HttpResponse, name: &str) -> Option<&'a str> {
 
 /// A backup may have been put back in parts, whose number then follows the hash.
 fn hash_in_tag(answer: &HttpResponse) -> Option<u128> {
-    let hash = header(answer, "etag")?.trim_matches('"').split('-').next()?;
-    u128::from_str_radix(hash, 16).ok().filter(|_| hash.len() == 32)
+    hash(header(answer, "etag")?.trim_matches('"').split('-').next()?)
+}
+
+fn hash(digits: &str) -> Option<u128> {
+    u128::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 32)
 }
 
 /// Reads the body, and leaves it in the answer.

@@ -10,9 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use baton_client_core::{Handle, OpenFile, Tenure, Ticket, Write};
-use baton_protocol::{
-    AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockKind, LockMode, Op, Outcome,
-};
+use baton_protocol::{AttrChange, Error as Refusal, Id, Lock, LockKind, LockMode, Op, Outcome};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, pending, select};
@@ -107,12 +105,7 @@ impl File {
         self.write_parts(Write::MaybeAppend, offset, data).await
     }
 
-    /// For a write that follows a seek to the end. It mends nothing, and counts as an append for a sync.
-    pub async fn write_at_the_end(&self, offset: u64, data: Bytes) -> Result<()> {
-        self.write_parts(Write::AtTheEnd, offset, data).await
-    }
-
-    async fn write_parts(
+    pub(crate) async fn write_parts(
         &self,
         write: fn(u64, Bytes) -> Write,
         mut offset: u64,
@@ -138,28 +131,6 @@ impl File {
             Some(offset) => self.end_write().await.map(|()| offset),
             None => Ok(self.attr().await?.value.size),
         }
-    }
-
-    /// Makes the file at least this long. No space is set aside, since no block is ever rewritten.
-    pub async fn allocate(&self, end: u64) -> Result<()> {
-        self.change(Write::ExtendTo(end)).await?;
-        self.end_write().await
-    }
-
-    /// Never changes the size.
-    pub async fn punch_hole(&self, offset: u64, len: u64) -> Result<()> {
-        let hole = offset..offset.saturating_add(len).min(FILE_SIZE_MAX);
-        if hole.is_empty() {
-            return Ok(());
-        }
-        self.change(Write::Punch(hole)).await?;
-        self.end_write().await
-    }
-
-    /// Punches the hole and makes the file reach its end, or does neither.
-    pub async fn zero_range(&self, hole: Range<u64>) -> Result<()> {
-        self.change(Write::Zero(hole)).await?;
-        self.end_write().await
     }
 
     /// A mount shows its writes by itself, once it has let go of what other mounts may be waiting for.
@@ -214,7 +185,7 @@ impl File {
         self.client.driver().with(|core| core.report_own_loss(self.handle)).and(durable)
     }
 
-    /// Whether it has been written through, and only by [`File::append`] or [`File::write_at_the_end`].
+    /// Whether it has been written through, and only by [`File::append`] or [`File::put_at_the_end`].
     pub fn has_only_appended(&self) -> bool {
         self.client.driver().with(|core| core.has_only_appended(self.handle))
     }

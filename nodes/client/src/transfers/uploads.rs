@@ -25,6 +25,8 @@ const UPLOADS_UNDER_WAY: usize = 256;
 const LATE_UPLOAD: Duration = Duration::from_millis(100);
 const HEDGES_AT_ONCE: u32 = 24;
 
+/// For all files. That is an eighth of what a gateway allows a session by default.
+const COPIES_UNDER_WAY: usize = 64;
 /// Before a block that was over a gateway's limit is offered again.
 const COPY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -48,6 +50,8 @@ pub(crate) struct Uploader<W> {
 /// The uploads that are not being sent at present. The client's limit on dirty bytes bounds them.
 pub(crate) struct UploadQueue {
     under_way: Semaphore,
+    /// A place is held only while the store works, and never while a file waits for a shard or another client.
+    copies_under_way: Semaphore,
     hedger: Hedger,
     /// One upload at a time gets a second opinion, so that a busy store has little more to do.
     second_opinion: Semaphore,
@@ -62,7 +66,8 @@ impl Default for UploadQueue {
         let (parked, refusals) = Default::default();
         let (under_way, second_opinion) = (Semaphore::new(UPLOADS_UNDER_WAY), Semaphore::new(1));
         let hedger = Hedger::new(LATE_UPLOAD, HEDGES_AT_ONCE);
-        UploadQueue { under_way, hedger, second_opinion, parked, refusals }
+        let copies_under_way = Semaphore::new(COPIES_UNDER_WAY);
+        UploadQueue { under_way, copies_under_way, hedger, second_opinion, parked, refusals }
     }
 }
 
@@ -100,6 +105,11 @@ impl<W: Writer> Uploader<W> {
     }
 
     pub async fn copy_block(self, file: Id, block: BlockId, original: Original) {
+        let place = self.queue.copies_under_way.acquire().await;
+        // Another block of its batch may have failed meanwhile.
+        if self.writer.urgency(file, block) == Ok(Urgency::Unwanted) {
+            return;
+        }
         let copy = async {
             loop {
                 match self.store.host.copy(BlockCopy { file, block, original }).await {
@@ -113,6 +123,7 @@ impl<W: Writer> Uploader<W> {
             return self.writer.uploaded(file, block, Ok(original.hash));
         }
         self.writer.uploaded(file, block, Err(Refusal::Raced.into()));
+        drop(place);
         // An attempt that was not answered may have stored it.
         self.store.clone().discard(file, block).await;
     }

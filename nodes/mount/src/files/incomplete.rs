@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+use baton_client::Part;
 use baton_fuse::Caller;
 
 use super::{Files, OpenFile};
@@ -45,11 +46,21 @@ impl Files {
 }
 
 impl OpenFile {
-    /// Whether these bytes continue the file from the end that this descriptor has sought. They then count as an append.
-    pub(super) fn continues_from_the_end(&self, bytes: Range<u64>) -> bool {
+    /// A part that continues the file from the end that this descriptor has sought counts as an append.
+    pub(super) async fn put(&self, offset: u64, part: Part) -> Result<u64> {
+        let continues = *self.sought_end.lock() == Some(offset);
+        Ok(match continues {
+            true => self.file.put_at_the_end(offset, part).await?,
+            false => self.file.put(offset, part).await?,
+        })
+    }
+
+    /// A call has moved the descriptor on over these bytes.
+    pub(super) fn went_over(&self, bytes: Range<u64>) {
         let mut end = self.sought_end.lock();
-        *end = end.filter(|it| *it == bytes.start).map(|_| bytes.end);
-        end.is_some()
+        if !bytes.is_empty() {
+            *end = end.filter(|it| *it == bytes.start).map(|_| bytes.end);
+        }
     }
 
     /// A descriptor through which somebody has appended vouches only for its own writes, since nobody rewrites a log.

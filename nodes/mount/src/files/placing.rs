@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_client::{Error, Tenure};
+use baton_client::{Error, Part, Tenure};
 use baton_fuse::Errno;
 use baton_protocol::FLUSH_INLINE_MAX;
 use bytes::Bytes;
@@ -161,10 +161,7 @@ impl Files {
                 self.check_right_for_both(open, piece).await?;
                 open.file.write_without_mending(offset, data.clone()).await?;
             }
-            _ if open.continues_from_the_end(piece.bytes()) => {
-                open.file.write_at_the_end(offset, data.clone()).await?;
-            }
-            _ => open.file.write(offset, data.clone()).await?,
+            _ => _ = open.put(offset, Part::Bytes(data.clone())).await?,
         }
         Ok(piece.bytes())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_store::Condition::{Absent, Always, Fence, Next};
-use baton_store::StoreError;
+use baton_store::{Duplicate, StoreError};
 use baton_test_stores::LocalCeph;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -167,4 +167,19 @@ fn a_trim_that_a_deposed_shard_left_half_done_does_not_harm_the_next() {
         store.delete(&next).await;
         assert_eq!(store.get(&next).await, None);
     });
+}
+
+#[tokio::test]
+async fn a_bucket_copies_a_block_by_itself() {
+    let store = Handle::create(&CEPH.s3_url("blocks/duplicates")).await;
+    let (from, to, block) = ("data/original", "data/copy", vec![7; 300_000]);
+    let copy = Duplicate { from: from.into(), to: to.into(), len: block.len() as u64 };
+    assert_eq!(store.store.duplicate(copy.clone()).await, Ok(false), "there is no original");
+    store.put(from, block.clone(), Absent).await.unwrap();
+    assert_eq!(store.store.duplicate(copy.clone()).await, Ok(true));
+    assert!(store.body(to).await == block);
+    assert_eq!(store.store.duplicate(copy).await, Ok(false), "its key is taken");
+
+    let again = Duplicate { from: to.into(), to: "data/again".into(), len: block.len() as u64 };
+    assert_eq!(store.store.duplicate(again).await, Ok(true), "a copy keeps the note");
 }

@@ -71,6 +71,8 @@ pub(crate) struct Batch {
     /// Its commit makes up for lost bytes. A buffered write has done that when it returned.
     pub mends: bool,
     pub size_at_least: u64,
+    /// It copies only holes, so no quota may refuse it. Its flush looks like that of a `fallocate`, which needs room.
+    pub is_free: bool,
     /// Its write is right only within this.
     pub tenure: Option<Tenure>,
     pub was_past_its_grant: bool,
@@ -225,6 +227,7 @@ impl Batch {
             append: false,
             mends: standing == Standing::WrittenThrough,
             size_at_least: 0,
+            is_free: false,
             tenure: None,
             was_past_its_grant: false,
             marks,

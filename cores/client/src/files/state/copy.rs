@@ -93,13 +93,14 @@ impl Copy {
             batch.extents.push(extent);
         }
         batch.extents.extend(hole(end, range.end));
-        batch.size_at_least = range.end;
+        batch.is_free = extents.is_empty();
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::super::buffer::{Marks, Standing};
+    use super::super::write::Edit;
     use super::*;
 
     const W: u64 = WINDOW;
@@ -136,7 +137,7 @@ mod tests {
         let copy = Excerpt { file: Id::ROOT, range: 0..3 * W, extents }.copy_to(W, 3).unwrap();
         let (mut batch, mut last_block) =
             (Batch::new(Standing::WrittenThrough, Marks::default()), 0);
-        copy.fill(&mut batch, &mut last_block);
+        Edit::Copy(copy).fill(&mut batch, &mut last_block);
 
         let second = 1 + BLOCK_NAMES;
         assert_eq!(Vec::from_iter(batch.uploads.iter().map(|it| it.number)), [1, second]);

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use baton_protocol::{FLUSH_INLINE_MAX, WINDOW};
+use baton_protocol::{Extent, FLUSH_INLINE_MAX, Source, WINDOW};
 use bytes::Bytes;
 
-use super::buffer::PIECES_MAX;
+use super::buffer::{Batch, PIECES_MAX};
 use super::copy::Copy;
 use super::hold::Tenure;
 
@@ -29,12 +29,44 @@ pub enum Write {
     /// As `Within`, of a mapping's runs and the bytes between them. Those were read from the file in
     /// this tenure, and might undo another client's write in a later one.
     Merged(u64, Bytes, Tenure),
+    Edit(Edit),
+    /// As `Edit`, by a caller that has sought the file's end. To a loss it is an append.
+    EditAtTheEnd(Edit),
+}
+
+/// A change whose bytes the client does not have. It is never buffered.
+#[derive(Clone, Debug)]
+pub enum Edit {
     Punch(Range<u64>),
     /// A punch that also makes the file reach the hole's end.
     Zero(Range<u64>),
     ExtendTo(u64),
     /// It fails with `Raced`, and changes nothing, if a block is not copied.
     Copy(Copy),
+}
+
+impl Edit {
+    fn end(&self) -> u64 {
+        match self {
+            Edit::Punch(_) => 0,
+            Edit::Zero(hole) => hole.end,
+            Edit::ExtendTo(size) => *size,
+            Edit::Copy(copy) => copy.range().end,
+        }
+    }
+
+    /// New blocks are numbered on from `last_block`.
+    pub(crate) fn fill(&self, batch: &mut Batch, last_block: &mut u64) {
+        batch.size_at_least = self.end();
+        match self {
+            Edit::Punch(hole) | Edit::Zero(hole) => {
+                let (offset, len) = (hole.start, hole.end - hole.start);
+                batch.extents.push(Extent { offset, len, source: Source::Hole });
+            }
+            Edit::ExtendTo(_) => {}
+            Edit::Copy(copy) => copy.fill(batch, last_block),
+        }
+    }
 }
 
 impl Write {
@@ -46,6 +78,11 @@ impl Write {
     /// Whether its bytes were stored into a mapping. The kernel hands those over a page at a time.
     pub(crate) fn is_of_a_mapping(&self) -> bool {
         matches!(self, Write::Back(_) | Write::Merged(..))
+    }
+
+    /// Whether it counts as going on from the file's end, wherever that is.
+    pub(crate) fn is_an_append(&self) -> bool {
+        matches!(self, Write::Append(_) | Write::AtTheEnd(..) | Write::EditAtTheEnd(_))
     }
 
     pub(crate) fn tenure(&self) -> Option<Tenure> {
@@ -63,10 +100,7 @@ impl Write {
             | Write::Merged(offset, data, _) => end_of(*offset, data),
             Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),
             Write::Append(data) => data.len() as u64,
-            Write::Punch(_) => 0,
-            Write::Zero(hole) => hole.end,
-            Write::ExtendTo(size) => *size,
-            Write::Copy(copy) => copy.range().end,
+            Write::Edit(edit) | Write::EditAtTheEnd(edit) => edit.end(),
         }
     }
 }
