@@ -41,6 +41,10 @@ pub struct Mount(MountRow);
 pub struct Table(Vec<Mount>);
 
 impl Mount {
+    pub fn id(&self) -> u64 {
+        self.0.id
+    }
+
     /// Its major and minor number, which no other mount on this machine has.
     pub fn device(&self) -> Device {
         self.0.device
@@ -243,6 +247,10 @@ impl Table {
 
     pub fn ours(&self, id: u64) -> Option<&Mount> {
         self.get(id).filter(|it| it.is_ours())
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Mount> {
+        self.0.iter()
     }
 
     pub fn all_ours(&self) -> impl Iterator<Item = &Mount> {

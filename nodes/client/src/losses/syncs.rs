@@ -116,7 +116,7 @@ impl Client {
     }
 
     /// It changes if a write that returns from now on is lost, and may also if none is. No other client's
-    /// is the same.
+    /// is the same. It ends in `.0` until it first changes.
     pub fn loss_stamp(&self) -> String {
         format!("{}.{}", self.session(), self.driver().with(|core| core.mishaps()))
     }

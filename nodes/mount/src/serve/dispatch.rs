@@ -8,7 +8,8 @@ use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
 
 use super::answer::Answer;
-use super::{FLUSHED_LOSS_STAMP, FileSystem, LOSS_STAMP, outsiders, untold_losses};
+use super::stamps::is_a_stamp;
+use super::{FileSystem, outsiders, untold_losses};
 use crate::caller::Listener;
 use crate::convert::{self, Failure, Result, name};
 use crate::owners::{Namer, for_user};
@@ -117,15 +118,7 @@ impl FileSystem {
                 Box::pin(files.setattr((node, id), caller, change)).await.map(Answer::Changed)
             }
             ReadLink => Ok(Answer::Pieces(vec![client.getattr(id).await?.value.target.clone()])),
-            GetXattr { name, size }
-                if [LOSS_STAMP, FLUSHED_LOSS_STAMP].map(str::as_bytes).contains(&&*name) =>
-            {
-                if name == FLUSHED_LOSS_STAMP {
-                    Box::pin(files.collect_stores_for_sync()).await?;
-                    Box::pin(client.store_and_show_all()).await?;
-                }
-                Ok(Answer::Xattr(client.loss_stamp().into(), size))
-            }
+            GetXattr { name, size } if is_a_stamp(&name) => Box::pin(self.stamp(&name, size)).await,
             GetXattr { name, size } => {
                 client.check_access(id, Need::Read).await?;
                 Ok(Answer::Xattr(attrs.get_xattr(&context, caller, &name).await?, size))

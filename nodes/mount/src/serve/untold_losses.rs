@@ -15,11 +15,6 @@ use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// An extended attribute of every directory, which is not listed. See [`Client::loss_stamp`].
-pub const LOSS_STAMP: &str = "system.baton.loss_stamp";
-/// The same, once all that the mount has accepted is stored or lost.
-pub const FLUSHED_LOSS_STAMP: &str = "system.baton.flushed_loss_stamp";
-
 /// Only `syncfs` tells its caller our answer. So `sync` and an unmount need not wait for every shard to say
 /// what earlier mounts have lost.
 pub async fn sync(client: &Client, caller: Caller) -> baton_client::Result<()> {

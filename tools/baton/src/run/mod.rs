@@ -1,25 +1,21 @@
 //! `baton run`, which tells a scheduler whether all that a task has written is stored.
-//!
-//! It asks the mount by an extended attribute, which any user can read through any bind mount. The answer is a
-//! stamp that changes when the mount loses a write, expires or is replaced.
 
-use std::collections::BTreeSet;
+mod reach;
+
 use std::ffi::OsString;
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use baton_mount::{FLUSHED_LOSS_STAMP, LOSS_STAMP, with_descendants};
-use rustix::fs::{Mode, OFlags};
+use baton_mount::with_descendants;
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 use signal_hook::consts::{SIGALRM, SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
-use crate::mounts::Table;
+use self::reach::{Doubt, Reach};
 
 /// `EX_TEMPFAIL`.
 const RUN_AGAIN: u8 = 75;
@@ -53,13 +49,6 @@ struct Failure {
     why: String,
 }
 
-/// A directory, and its mount's stamp from before the task.
-struct Watched {
-    path: PathBuf,
-    dir: File,
-    stamp: Vec<u8>,
-}
-
 type Signals = SignalsInfo<WithRawSiginfo>;
 
 /// Returns the status to exit with.
@@ -71,7 +60,7 @@ pub fn run(args: Args) -> u8 {
 }
 
 fn supervise(Args { dir, command }: Args) -> Result<u8, Failure> {
-    let watched = watch_all(&dir).map_err(|error| {
+    let reach = Reach::watch(&dir).map_err(|error| {
         let (status, advice) = match Errno::from_io_error(&error) {
             Some(Errno::NOTCONN | Errno::CONNABORTED | Errno::IO) => {
                 (RUN_AGAIN, "run the task again once its mount works")
@@ -84,14 +73,14 @@ fn supervise(Args { dir, command }: Args) -> Result<u8, Failure> {
     let mut signals = Signals::new([SIGCHLD]).map_err(broken)?;
     let family = Family::found().map_err(broken)?;
     let status = pass_signals_on(&start(&command)?, &mut signals).map_err(broken)?;
-    check_all(watched, signals).map(|()| status).inspect_err(|_| family.kill())
+    check(reach, signals).map(|()| status).inspect_err(|_| family.kill())
 }
 
-fn check_all(watched: Vec<Watched>, mut signals: Signals) -> Result<(), Failure> {
+fn check(reach: Reach, mut signals: Signals) -> Result<(), Failure> {
     // No handler runs in a thread that is waiting for a mount.
     let signals_end = signals.handle();
     let checker = std::thread::spawn(move || {
-        let checked = watched.iter().try_for_each(Watched::check);
+        let checked = reach.check();
         signals_end.close();
         checked
     });
@@ -99,7 +88,10 @@ fn check_all(watched: Vec<Watched>, mut signals: Signals) -> Result<(), Failure>
         let why = "stopped before the task's writes were known to be stored".into();
         return Err(Failure { status: 128 + signal.si_signo as u8, why });
     }
-    checker.join().expect("it does not panic")
+    checker.join().expect("it does not panic").map_err(|Doubt { path, why }| Failure {
+        status: RUN_AGAIN,
+        why: format!("writes under {} may be lost ({why}); run the task again", path.display()),
+    })
 }
 
 /// The task's processes, orphans included. One that outlived a failed task would race its retry.
@@ -140,62 +132,6 @@ fn descendants() -> Vec<u32> {
         return Vec::new();
     }
     with_descendants(vec![us]).into_iter().filter(|it| *it != us).collect()
-}
-
-fn watch_all(dir: &Path) -> io::Result<Vec<Watched>> {
-    let dir = std::fs::canonicalize(dir)?;
-    let table = Table::read()?;
-    let points = table.all_ours().map(|it| it.point().to_owned());
-    let below = BTreeSet::from_iter(points.filter(|it| it.starts_with(&dir) && *it != dir));
-    let own = match Watched::new(dir) {
-        Err(error) if error.kind() == ErrorKind::Unsupported && !below.is_empty() => None,
-        own => Some(own),
-    };
-    own.into_iter().chain(below.into_iter().map(Watched::new)).collect()
-}
-
-fn open(path: &Path) -> io::Result<File> {
-    Ok(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
-}
-
-fn stamp_of(dir: &File, attribute: &str) -> io::Result<Vec<u8>> {
-    let mut stamp = [0; 64];
-    match rustix::fs::fgetxattr(dir, attribute, &mut stamp) {
-        Ok(len) => Ok(stamp[..len].to_vec()),
-        Err(Errno::NODATA | Errno::OPNOTSUPP) => {
-            Err(io::Error::new(ErrorKind::Unsupported, "its file system tells of no losses"))
-        }
-        Err(error) => Err(error.into()),
-    }
-}
-
-impl Watched {
-    fn new(path: PathBuf) -> io::Result<Watched> {
-        let dir = open(&path)?;
-        Ok(Watched { stamp: stamp_of(&dir, LOSS_STAMP)?, dir, path })
-    }
-
-    fn check(&self) -> Result<(), Failure> {
-        let why = match self.stamps() {
-            Ok([flushed, _]) if flushed != self.stamp => {
-                "its mount has expired or lost a write".into()
-            }
-            Ok([_, by_path]) if by_path != self.stamp => "its mount has been replaced".into(),
-            Ok(_) => return Ok(()),
-            Err(error) => error.to_string(),
-        };
-        let path = self.path.display();
-        let why = format!("writes under {path} may be lost ({why}); run the task again");
-        Err(Failure { status: RUN_AGAIN, why })
-    }
-
-    /// That of the mount that we began on, and that of the one to which the path leads by now. The task may have
-    /// renamed or removed the directory.
-    fn stamps(&self) -> io::Result<[Vec<u8>; 2]> {
-        let flushed = stamp_of(&self.dir, FLUSHED_LOSS_STAMP)?;
-        let nearest = self.path.ancestors().find_map(|it| open(it).ok());
-        Ok([flushed, stamp_of(&nearest.ok_or(ErrorKind::NotFound)?, LOSS_STAMP)?])
-    }
 }
 
 #[allow(unsafe_code)]

@@ -1,0 +1,85 @@
+"""`baton run` answers for every mount that its task can reach below its directory."""
+import mmap, os, shutil, signal, subprocess
+from commands.run import SHORT_LEASE, begin, end
+from harness import BATON, case, get, put, run
+from helpers.commands import beside, must
+from helpers.processes import wait_until
+from helpers.stores import start, stop
+from helpers.users import ARTIST
+
+PROMISE = "N107"
+
+
+def mount_late(c):
+    """As an automounter does, below the folder of the cluster's mounts."""
+    address = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+    run("mkdir", path := c.dir + "/mnt/late")
+    start(c, "late", "mount", address, path, "--name", "late")
+    assert wait_until(lambda: os.path.exists(path + "/is-mounted"), 60)
+
+
+def write_on_a_late_mount(c, name):
+    """The task has written its frame, and has not yet ended."""
+    task = begin(c.dir + "/mnt", f"echo; read go; exec 3>{c.dir}/mnt/late/{name}; echo first >&3; echo second >&3; echo; read go")
+    mount_late(c)
+    task.stdin.write(b"\n"), task.stdin.flush()
+    assert task.stdout.readline()
+    return task
+
+
+@case(*SHORT_LEASE, bug="L3202")
+def run_vouches_for_a_mount_that_came_during_the_task(c):
+    def crash():
+        stop(c, "late", how=signal.SIGKILL)
+
+    def crash_and_restart():
+        crash(), mount_late(c)
+
+    def crash_and_unmount():
+        crash(), run("umount", "-l", c.dir + "/mnt/late")
+
+    def evict():
+        c.signal("late", signal.SIGSTOP), c.baton("evict", "late"), c.signal("late", signal.SIGCONT)
+
+    put(c.a + "/is-mounted", b"")
+    for fault in (crash, crash_and_restart, crash_and_unmount, evict):
+        task = write_on_a_late_mount(c, fault.__name__)
+        fault()
+        if (status := end(task)) != 75:
+            return f"a task ends with {status}, though a mount that came below its directory has met {fault.__name__}"
+        crash_and_unmount()
+
+
+@case(*SHORT_LEASE, bug="L3202")
+def run_ends_before_a_late_mount_has_stored_the_frame(c):
+    put(c.a + "/is-mounted", b"")
+    task = write_on_a_late_mount(c, "frame")
+    # Nothing else has a store written back so soon.
+    frame = mmap.mmap(os.open(c.dir + "/mnt/late/frame", os.O_RDWR), 0)
+    frame[:5] = b"FIRST"
+    status = end(task)
+    c.signal("late", signal.SIGKILL)
+    if (status, get(c.b + "/frame")) != (0, b"FIRST\nsecond\n"):
+        return f"the task ends with {status}, and its frame is {get(c.b + '/frame')}"
+
+
+@case(*SHORT_LEASE, bug="P3208")
+def run_refuses_a_directory_for_what_is_bound_below_it(c):
+    """The binds lie in a local directory, as in a container, so each has to answer for the mount."""
+    must(c, "volume", "create", "/show")
+    show, work, binary = c.a + "/show", beside(c, "work"), shutil.copy(BATON, beside(c, "bin"))
+    os.chmod(os.path.dirname(c.dir), 0o755), os.mkdir(show + "/private", 0o700), put(show + "/config", b"x")
+    os.mkdir(work + "/dir"), put(work + "/file", b""), os.makedirs(work + "/closed/dir"), os.chmod(work + "/closed", 0o700)
+    must(c, "snapshot", "create", "show@monday")
+    binds = {
+        "a file": f"mount --bind {show}/config file",
+        "a snapshot": f"mount --bind {show}/.snapshot/monday dir",
+        "a directory that the user cannot read": f"mount --bind {show}/private dir",
+        "one that the user cannot reach": f"mount --bind {show}/config file; mount --bind {show} closed/dir",
+        "one that is covered": f"mount --bind {show}/config file; mount --bind {show} dir; mount -t tmpfs none dir",
+    }
+    for what, bind in binds.items():
+        script = f"{bind}; exec setpriv --reuid {ARTIST} --regid {ARTIST} --clear-groups {binary} run . -- sh -c 'exit 7'"
+        ran = subprocess.run(["unshare", "--mount", "sh", "-ec", script], cwd=work, capture_output=True, text=True, timeout=60)
+        if ran.returncode != 7:
+            return f"with {what} bound below its directory, it ends with {ran.returncode}: {ran.stderr.strip()}"

@@ -1,0 +1,176 @@
+//! The mounts that a task can reach at or below a directory, and whether they have stored all that it has written.
+//!
+//! Each is asked by an extended attribute, which any user can read through any bind mount. The answer is a stamp that
+//! changes when the mount loses a write, expires or is replaced. Each is kept open from when it is first seen, so that
+//! an automounter cannot end it before it has answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use baton_mount::{FLUSHED_LOSS_STAMP, LOSS_STAMP};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::io::Errno;
+
+use crate::mounts::{Mount, Table};
+
+/// Writes under this path may be lost.
+pub struct Doubt {
+    pub path: PathBuf,
+    pub why: String,
+}
+
+pub struct Reach(Arc<Mutex<Mounts>>);
+
+struct Mounts {
+    dir: PathBuf,
+    /// By their ids, which Linux gives to no other mount while we have them open.
+    open: BTreeMap<u64, Opened>,
+    /// Those to which no path led when the task began.
+    hidden: BTreeSet<u64>,
+    /// The stamps from before the task.
+    stamps: BTreeSet<Vec<u8>>,
+    doubt: Option<Doubt>,
+}
+
+struct Opened {
+    path: PathBuf,
+    file: OwnedFd,
+}
+
+impl Reach {
+    /// Call it before the task begins.
+    pub fn watch(dir: &Path) -> io::Result<Reach> {
+        let changes = File::open("/proc/self/mountinfo")?;
+        let mounts = Arc::new(Mutex::new(Mounts::at(std::fs::canonicalize(dir)?)?));
+        let watched = mounts.clone();
+        std::thread::Builder::new().name("mounts".into()).spawn(move || {
+            loop {
+                _ = poll(&mut [PollFd::new(&changes, PollFlags::PRI)], None);
+                watched.lock().look_again();
+            }
+        })?;
+        Ok(Reach(mounts))
+    }
+
+    /// Call it once the task has ended. It waits until each mount has stored or lost all that it has accepted.
+    pub fn check(&self) -> Result<(), Doubt> {
+        let mut mounts = self.0.lock();
+        mounts.look_again();
+        mounts.doubt.take().map_or(Ok(()), Err)?;
+        mounts.open.values().try_for_each(|it| {
+            it.check(&mounts.stamps).map_err(|why| Doubt { path: it.path.clone(), why })
+        })
+    }
+}
+
+impl Mounts {
+    fn at(dir: PathBuf) -> io::Result<Mounts> {
+        // Only for a directory does Linux wake an automounter.
+        let own = Opened { file: open(&dir, OFlags::DIRECTORY)?, path: dir.clone() };
+        let (own_id, table) = (mount_of(&own.file)?, Table::read()?);
+        let (open, hidden, stamps) = Default::default();
+        let mut mounts = Mounts { dir, open, hidden, stamps, doubt: None };
+        for mount in mounts.not_yet_open(&table) {
+            match Opened::of(mount) {
+                Ok(Some(it)) => _ = mounts.open.insert(mount.id(), it),
+                Err(error) if !leads_nowhere(&error) => return Err(error),
+                _ => _ = mounts.hidden.insert(mount.id()),
+            }
+        }
+        let is_automounted = |it: &Mount| {
+            it.kind() == b"autofs" && (it.id() == own_id || it.point().starts_with(&mounts.dir))
+        };
+        match stamp_of(&own.file, LOSS_STAMP) {
+            Err(error) if error.kind() != ErrorKind::Unsupported => return Err(error),
+            Err(_) if !mounts.open.is_empty() || table.all().any(is_automounted) => {}
+            stamp => _ = (stamp?, mounts.open.insert(own_id, own)),
+        }
+        let stamps = mounts.open.values().map(|it| stamp_of(&it.file, LOSS_STAMP));
+        mounts.stamps = stamps.collect::<io::Result<_>>()?;
+        Ok(mounts)
+    }
+
+    fn not_yet_open<'a>(&self, table: &'a Table) -> Vec<&'a Mount> {
+        let below = table.all_ours().filter(|it| it.point().starts_with(&self.dir));
+        below.filter(|it| !self.open.contains_key(&it.id())).collect()
+    }
+
+    fn look_again(&mut self) {
+        let table = match Table::read() {
+            Ok(table) => table,
+            Err(error) => return self.doubt(self.dir.clone(), error.to_string()),
+        };
+        self.hidden.retain(|it| table.get(*it).is_some());
+        for mount in self.not_yet_open(&table) {
+            match Opened::of(mount) {
+                Ok(Some(it)) => _ = self.open.insert(mount.id(), it),
+                // The task has no more rights than we have.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                _ if self.hidden.contains(&mount.id()) => {}
+                _ => self.doubt(mount.point().into(), "a mount has come and gone there".into()),
+            }
+        }
+    }
+
+    fn doubt(&mut self, path: PathBuf, why: String) {
+        self.doubt.get_or_insert(Doubt { path, why });
+    }
+}
+
+impl Opened {
+    /// `None` if its path leads to another.
+    fn of(mount: &Mount) -> io::Result<Option<Opened>> {
+        let file = open(mount.point(), OFlags::empty())?;
+        Ok((mount_of(&file)? == mount.id()).then(|| Opened { path: mount.point().into(), file }))
+    }
+
+    /// A mount that we have met only during the task must never have had a mishap.
+    fn check(&self, earlier: &BTreeSet<Vec<u8>>) -> Result<(), String> {
+        let [flushed, by_path] = self.stamps().map_err(|error| error.to_string())?;
+        if !earlier.contains(&flushed) && !flushed.ends_with(b".0") {
+            return Err("its mount has expired or lost a write".into());
+        }
+        (by_path == flushed).then_some(()).ok_or_else(|| "its mount has been replaced".into())
+    }
+
+    /// That of this mount, and that of the one to which its path leads by now. The task may have renamed or
+    /// removed the directory.
+    fn stamps(&self) -> io::Result<[Vec<u8>; 2]> {
+        let flushed = stamp_of(&self.file, FLUSHED_LOSS_STAMP)?;
+        let nearest = self.path.ancestors().find_map(|it| open(it, OFlags::empty()).ok());
+        Ok([flushed, stamp_of(&nearest.ok_or(ErrorKind::NotFound)?, LOSS_STAMP)?])
+    }
+}
+
+fn leads_nowhere(error: &io::Error) -> bool {
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    matches!(error.kind(), NotFound | NotADirectory | PermissionDenied)
+}
+
+/// It may be of any kind, and need not be readable.
+fn open(path: &Path, flags: OFlags) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+fn mount_of(file: &OwnedFd) -> io::Result<u64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    Ok(rustix::fs::statx(file, "", flags, StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+/// See [`baton_client::Client::loss_stamp`].
+fn stamp_of(file: &OwnedFd, attribute: &str) -> io::Result<Vec<u8>> {
+    let (link, mut stamp) = (format!("/proc/self/fd/{}", file.as_raw_fd()), [0; 64]);
+    match rustix::fs::getxattr(link, attribute, &mut stamp) {
+        Ok(len) => Ok(stamp[..len].to_vec()),
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => {
+            Err(io::Error::new(ErrorKind::Unsupported, "its file system tells of no losses"))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
