@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use baton_net::admin::Status;
+use baton_net::keepers::KeeperReport;
 use baton_protocol::codec::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 use baton_testing::{Cluster, eventually};
 
@@ -41,7 +42,7 @@ impl Release {
         Release { binary: baton_testing::own_build(), switches }
     }
 
-    /// Such as `0.2.1+856aff51 (wire 18, levels 12 to 15)`.
+    /// Such as `0.3.0+48cf456b (wire 20, levels 12 to 18)`.
     pub fn version(&self) -> String {
         succeed(self.command(&["--version"])).trim().strip_prefix("baton ").unwrap().into()
     }
@@ -54,7 +55,7 @@ impl Release {
     }
 }
 
-/// Three servers, two gateways and three mounts, with TLS.
+/// Three servers, two gateways and three mounts, with TLS. It has three keepers unless it is told otherwise.
 pub struct Farm {
     pub cluster: Cluster,
     /// A neighbour of every release in these tests, for `status` and `clients`.
@@ -63,7 +64,9 @@ pub struct Farm {
     arguments: BTreeMap<&'static str, Vec<String>>,
 }
 
+pub const WITHOUT_KEEPERS: &str = "--keepers=0";
 pub const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
+pub const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 pub const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
 pub const MOUNTS: [&str; 3] = ["mount-0", "mount-1", "mount-2"];
 
@@ -74,7 +77,8 @@ impl Farm {
         let cluster = Cluster::builder().time_limit(Duration::from_mins(20)).prepare();
         let up = ["up", cluster.dir().to_str().unwrap(), "--tls", "--gateways=2", "--mounts=3"];
         succeed(release.command(&[&up, options].concat()));
-        let arguments = [&SERVERS[..], &GATEWAYS, &MOUNTS].concat().into_iter().map(|name| {
+        let keepers = if options.contains(&WITHOUT_KEEPERS) { &[][..] } else { &KEEPERS };
+        let arguments = [&SERVERS, keepers, &GATEWAYS, &MOUNTS].concat().into_iter().map(|name| {
             let line = fs::read_to_string(format!("/proc/{}/cmdline", cluster.pid(name))).unwrap();
             (name, line.split_terminator('\0').skip(1).map(String::from).collect())
         });
@@ -123,6 +127,7 @@ impl Farm {
                     table.contains(cluster.mount(number).to_str().unwrap())
                         && self.client(process)["release"] == version.split(' ').next().unwrap()
                 }
+                None if KEEPERS.contains(&process) => self.keeps_with(process, &version),
                 None => self.is_settled_with(process, &version),
             }
         });
@@ -142,6 +147,15 @@ impl Farm {
 
     fn json(&self, verb: &str) -> serde_json::Value {
         serde_json::from_str(&succeed(self.command(&self.watcher, &[verb, "--json"]))).unwrap()
+    }
+
+    fn keeps_with(&self, keeper: &str, version: &str) -> bool {
+        let reports: Vec<KeeperReport> =
+            serde_json::from_value(self.json("status")["keepers"].take()).unwrap();
+        let has_it = |it: &KeeperReport| {
+            it.keeper.name == keeper && it.status.iter().any(|it| it.build.to_string() == version)
+        };
+        reports.iter().all(|it| it.state() == "up") && reports.iter().any(has_it)
     }
 
     fn is_settled_with(&self, process: &str, version: &str) -> bool {

@@ -15,7 +15,9 @@ use baton_testing::{Cluster, eventually};
 use futures::TryStreamExt;
 use serde_json::Value;
 
-use crate::farm::{Farm, GATEWAYS, MOUNTS, Release, SERVERS, last_words, succeed};
+use crate::farm::{
+    Farm, GATEWAYS, KEEPERS, MOUNTS, Release, SERVERS, WITHOUT_KEEPERS, last_words, succeed,
+};
 use crate::nights::Nights;
 
 #[test]
@@ -35,7 +37,7 @@ fn the_same_on_rados() {
 #[test]
 fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
     let (last, this) = (&Release::last(), &Release::this());
-    let farm = Farm::start(last, &[]);
+    let farm = Farm::start(last, &[WITHOUT_KEEPERS]);
     let (cluster, dir) = (&farm.cluster, farm.cluster.dir().to_str().unwrap());
     let (job, mut nights) = (LongJob::start(cluster), Nights::new(cluster));
     let mut under_load = |step: &dyn Fn()| {
@@ -54,14 +56,11 @@ fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
         })
     };
 
+    // One gateway keeps the last release too.
     for process in [&SERVERS[..], &GATEWAYS[..1]].concat() {
         under_load(&|| farm.replace(process, this));
     }
-    under_load(&|| {
-        let why = last_words(add_keepers());
-        assert!(why.contains("gateway-1") && cluster.status().level == Level::L15, "{why}");
-        farm.replace("gateway-1", this);
-    });
+    assert_eq!(cluster.status().level, Level::L16);
     // Each refuses whenever a server is slow to answer.
     under_load(&|| {
         let upgrade = || farm.command(this, &["upgrade"]).status().unwrap().success();
@@ -73,9 +72,7 @@ fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
     under_load(&|| {
         cluster.kill("server-0");
         job.check(cluster);
-        let why = last_words(farm.start_of("server-0", last));
-        assert!(why.contains("run a newer release"), "{why}");
-        farm.restart("server-0", this);
+        farm.restart("server-0", last);
         await_segments();
     });
 
@@ -107,7 +104,7 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
     let assert_is_held_back_by = |it| assert_is_refused(&format!("{it} runs {}", last.version()));
 
     for release in [this, last] {
-        for process in [&SERVERS[..], &GATEWAYS, &MOUNTS[1..]].concat() {
+        for process in [&SERVERS[..], &KEEPERS, &GATEWAYS, &MOUNTS[1..]].concat() {
             under_load(process, &|| farm.replace(process, release));
         }
     }
@@ -116,10 +113,13 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
         under_load(process, &|| {
             match process {
                 "server-1" | "server-2" => assert_is_held_back_by(process),
-                _ => assert_is_refused("a server reads levels only up to 15"),
+                _ => assert_is_refused("a server reads levels only up to 18"),
             }
             farm.replace(process, next);
         });
+    }
+    for process in KEEPERS {
+        under_load(process, &|| farm.replace(process, next));
     }
     under_load("gateway-1", &|| {
         farm.replace("gateway-1", last);
