@@ -7,6 +7,8 @@ The rule is that **a replacement keeps the mount's place in the order of a shutd
 
 The scope now stops after the mount's own unit and `remote-fs.target`, and before the network. `replace-mounts` also takes a mountpoint, so that an operator gets the same.
 
+Our first scope made a cycle, which showed [L4370](L4370-fstab-at-shutdown.md).
+
 We did not move the new process into the old one's control group. That is systemd's to write, and would have kept the scopes that 0.3.0 has made.
 A process that is started by hand, with `mount -o replace`, still belongs to the shell's session, like any mount that is made by hand.
 

@@ -68,29 +68,34 @@ def stop_after_a_reload_loses_closed_files(c):
         return " /film " in node.do("cat /proc/mounts") and "after a reload, a stop has left a dead mount"
 
 
-def shuts_down_after_an_upgrade(c, mount):
+def shuts_down(c, mount, upgrades=True):
     with machine(c) as node:
         install(c, node, package := build_package(c))
         node.write("/etc/systemd/system/task.service", TASK), node.write("/etc/systemd/system/network.service", NETWORK)
         node.do("systemctl start network network-online.target"), mount(c, node), node.do("systemctl start task")
         before = process_of_the_mount(node)
-        if (upgrade := node.install(package)).returncode or process_of_the_mount(node) == before:
+        if upgrades and ((upgrade := node.install(package)).returncode or process_of_the_mount(node) == before):
             return f"an upgrade has not replaced the mount: {upgrade.stdout}"
         has_ended = node.shut_down()
     assert run("ip", "link", "set", "lo", "up") == 0
     if count := lost(c, "last"):
-        return f"the first shutdown after an upgrade has lost {count} of {FRAMES} files that a task wrote as it stopped"
+        return f"a shutdown has lost {count} of {FRAMES} files that a task wrote as it stopped"
     return not has_ended and "the shutdown hangs"
 
 
 @case(*ONE_NODE, small="1G", bug="L3701")
 def shutdown_after_an_upgrade_loses_the_files_of_a_unit(c):
-    return shuts_down_after_an_upgrade(c, by_the_unit)
+    return shuts_down(c, by_the_unit)
 
 
 @case(*ONE_NODE, small="1G", bug="L4362")
 def shutdown_after_an_upgrade_loses_the_files_of_a_line_of_fstab(c):
-    return shuts_down_after_an_upgrade(c, by_fstab)
+    return shuts_down(c, by_fstab)
+
+
+@case(*ONE_NODE, small="1G", bug="L4370")
+def shutdown_takes_the_network_from_a_line_of_fstab(c):
+    return shuts_down(c, by_fstab, upgrades=False)
 
 
 @case(*ONE_NODE, small="1G", bug="L4363", promise="N109")
