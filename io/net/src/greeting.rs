@@ -6,7 +6,8 @@
 //! 2. The server answers with eight of its own, which have the version of its range that is nearest to the
 //!    caller's. That is the connection's, unless it is outside the caller's range. These sixteen bytes
 //!    never change, so any two releases either agree, or can say why they do not.
-//! 3. A caller with a credential makes a TLS handshake.
+//! 3. A caller with a credential makes a TLS handshake. From wire 21 it may first show its **card**: one byte
+//!    that begins no handshake, and the eight of its session, or zeros. A busy server lets those with claims go first.
 //! 4. The caller sends a [`Hello`], and the server a [`Welcome`].
 
 use std::ops::RangeInclusive;
@@ -24,6 +25,7 @@ use crate::{Build, Cluster, Connection, Error, wire};
 
 const PLAIN: [u8; 4] = *b"BATN";
 const SECURE: [u8; 4] = *b"BATS";
+const CARD: u8 = b'C';
 const DIRECT: u16 = u16::MAX;
 /// Marks the route that one relay asks of another. An earlier release finds no such server, and hangs up.
 const RELAYED: u16 = 1 << 15;
@@ -33,7 +35,7 @@ pub struct Hello {
     /// The [`Cluster::id`] that the caller expects, once it knows one.
     pub cluster: Option<u64>,
     pub purpose: Purpose,
-    /// Shows that the session that the purpose names is the caller's.
+    /// Shows that the session that the purpose names is the caller's. Other calls may have one for their card.
     pub secret: Option<SessionSecret>,
     #[serde(deserialize_with = "if_present")]
     pub about: About,
@@ -97,6 +99,8 @@ pub enum Purpose {
     MetadataProbe(u64),
     /// Calls to a keeper, and its replies. Servers refuse it. See [`crate::keepers`].
     Keeper,
+    /// From wire 21, the same as [`Purpose::Blocks`] from a client that has some to store.
+    Uploads,
 }
 
 impl Purpose {
@@ -164,6 +168,10 @@ pub(crate) async fn call_named(
         return Err(Error::Version(wire));
     }
     let keys = credential.map(Credential::keys);
+    if keys.is_some() && wire >= 21 {
+        let SessionId(session) = hello.secret.map_or(SessionId(0), |it| it.session());
+        socket.write_all(&[&[CARD][..], &session.to_le_bytes()].concat()).await?;
+    }
     let mut connection = Connection::new(match &keys {
         Some(keys) => keys.connect(socket, name).await.map_err(explain)?,
         None => Box::new(socket),
@@ -172,7 +180,11 @@ pub(crate) async fn call_named(
     let first_credential =
         hello.purpose.session().and(keys.as_ref()).and_then(|it| it.first.get().copied());
     let about = About { release: Build::ours().name(), first_credential, ..hello.about };
-    connection.send(&Hello { about, ..hello.clone() }).await?;
+    let purpose = match &hello.purpose {
+        Purpose::Uploads if wire < 21 => Purpose::Blocks,
+        purpose => purpose.clone(),
+    };
+    connection.send(&Hello { about, purpose, ..*hello }).await?;
     // Our half of the handshake ends before the server has judged us, so this is where we hear.
     match connection.recv().await.map_err(explain)? {
         Welcome::Refused(why) => Err(Error::Refused(why)),
@@ -183,6 +195,40 @@ pub(crate) async fn call_named(
             _ => Err(Error::Revoked),
         },
         welcome => Ok((connection, welcome)),
+    }
+}
+
+/// A new connection whose caller has sent its first eight bytes.
+pub struct Opening {
+    pub(crate) socket: Socket,
+    pub(crate) preamble: Preamble,
+}
+
+impl Opening {
+    pub async fn read(stream: TcpStream) -> Result<Opening, Error> {
+        let mut socket = Socket::accepted(stream)?;
+        Ok(Opening { preamble: Preamble::read(&mut socket).await?, socket })
+    }
+
+    /// Call it after the answer. Returns once the handshake, or else the hello, has begun to arrive.
+    pub(crate) async fn read_card(&mut self) -> Result<Option<SessionId>, Error> {
+        if self.next_byte().await? != CARD || !self.preamble.secure {
+            return Ok(None);
+        }
+        let mut card = [0; 9];
+        self.socket.read_exact(&mut card).await?;
+        self.next_byte().await?;
+        let [_, session @ ..] = card;
+        Ok(Some(SessionId(u64::from_le_bytes(session))))
+    }
+
+    async fn next_byte(&self) -> Result<u8, Error> {
+        let mut byte = [0];
+        if self.socket.tcp()?.peek(&mut byte).await? == 0 {
+            Err(Error::Closed)
+        } else {
+            Ok(byte[0])
+        }
     }
 }
 

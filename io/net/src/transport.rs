@@ -78,6 +78,10 @@ impl Socket {
         self.ended = Some(flag);
     }
 
+    pub(crate) fn tcp(&self) -> io::Result<&TcpStream> {
+        Ok(self.stream.as_ref().ok_or(io::ErrorKind::NotConnected)?)
+    }
+
     /// Has large transfers take fewer system calls.
     pub fn read_ahead(&mut self) {
         self.ahead.get_or_insert_default();

@@ -18,7 +18,7 @@ use crate::connections::blocks;
 use crate::connections::greeter::{self, GREETING};
 use crate::identity::{FileSystem, Guarded, Reporting};
 use crate::process::memory::Memory;
-use crate::process::seats::{Need, Seats};
+use crate::process::seats::Seats;
 use crate::process::{reachable, resident_bytes};
 use crate::stored::credentials::Security;
 use crate::stored::{Roster, wait_for_store};
@@ -146,11 +146,11 @@ impl GatewayProcess {
         };
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
         match hello.purpose {
-            Purpose::Blocks if is_ours => {
+            Purpose::Blocks | Purpose::Uploads if is_ours => {
                 blocks::serve(
                     (&self.gateway, &self.seats),
                     (connection, rights, place),
-                    Need::Working,
+                    &hello.purpose,
                 )
                 .await
             }

@@ -71,6 +71,16 @@ impl BlockLink {
         address: String,
         heard: impl Fn(Sign) + Send + Sync + 'static,
     ) -> BlockLink {
+        BlockLink::dial_for(Purpose::Blocks, dialer, address, heard)
+    }
+
+    /// The same for that purpose, or for [`Purpose::Uploads`], which a full gateway keeps seats for.
+    pub fn dial_for(
+        purpose: Purpose,
+        dialer: Dialer,
+        address: String,
+        heard: impl Fn(Sign) + Send + Sync + 'static,
+    ) -> BlockLink {
         let lane = || {
             let (queue, queued) = mpsc::unbounded_channel();
             (Lane { window: Arc::new(Semaphore::new(LINK_WINDOW as usize)), queue }, queued)
@@ -80,7 +90,7 @@ impl BlockLink {
         let (calls, invited) = (link.calls.clone(), link.others.queue.downgrade());
         tokio::spawn(async move {
             let run = async {
-                let connection = timeout(GREETING, dialer.call_at(&address, Purpose::Blocks));
+                let connection = timeout(GREETING, dialer.call_at(&address, purpose));
                 let connection = connection.await??;
                 let (reader, writer) = connection.into_frames()?;
                 tokio::select! {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_protocol::message::Rights;
-use baton_protocol::{Tick, Timestamp};
+use baton_protocol::{SessionId, Tick, Timestamp};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -17,7 +18,7 @@ use super::register::Register;
 use super::role::Holder;
 use super::{Authority, Credential, Role, local};
 use crate::connection::GREETING_MAX;
-use crate::greeting::{Arrival, Hello, Peer, Preamble, Purpose, Relay, Welcome};
+use crate::greeting::{Arrival, Hello, Opening, Peer, Preamble, Purpose, Relay, Welcome};
 use crate::transport::{Socket, Transport};
 use crate::{Connection, Error, clock, wire};
 
@@ -43,6 +44,28 @@ pub struct Admission {
     /// The revocations that it knows of may be too few.
     holds_credentials_back: AtomicBool,
     known: Mutex<Known>,
+}
+
+pub enum Answered {
+    Relay(Relay),
+    Applicant(Applicant),
+}
+
+/// A caller that has begun its handshake, and waits for us.
+pub struct Applicant {
+    socket: Socket,
+    secure: bool,
+    wire: u16,
+    /// The session that it says it calls for, which proves nothing.
+    pub card: Option<SessionId>,
+}
+
+impl Applicant {
+    pub fn has_hung_up(&self) -> bool {
+        let ready =
+            self.socket.tcp().ok().and_then(|it| it.ready(Interest::READABLE).now_or_never());
+        matches!(ready, Some(Ok(ready)) if ready.is_read_closed())
+    }
 }
 
 #[derive(Default)]
@@ -150,20 +173,37 @@ impl Admission {
         known.register.expiring(now, |serial| known.passes.contains_key(&serial))
     }
 
-    /// Tells a caller that it refuses why. The caller can make this wait, so give it a deadline.
+    /// [`Admission::answer`] and [`Admission::judge`] in one. The caller can make either wait, so give them deadlines.
     pub async fn accept(&self, stream: TcpStream) -> Result<Arrival, Error> {
-        let objection = self.objection_to(&stream);
-        let mut socket = Socket::accepted(stream)?;
-        let preamble @ Preamble { secure, beyond, .. } = Preamble::read(&mut socket).await?;
-        if let Some(server) = beyond.filter(|_| secure || objection.is_none()) {
-            return Ok(Arrival::Relay(Relay::new(server, preamble, socket)));
+        match self.answer(Opening::read(stream).await?).await? {
+            Answered::Relay(relay) => Ok(Arrival::Relay(relay)),
+            Answered::Applicant(applicant) => self.judge(applicant).await,
         }
-        let wire = preamble.answer(&mut socket, wire::spoken()).await?;
+    }
 
-        let (transport, holder) = match objection {
-            _ if secure => self.shake_hands(socket).await?,
-            None => (Box::new(socket) as _, Ok(None)),
-            Some(why) => (Box::new(socket) as _, Err(Error::Refused(why))),
+    /// The part of a greeting that costs next to nothing.
+    pub async fn answer(&self, mut opening: Opening) -> Result<Answered, Error> {
+        let preamble @ Preamble { secure, beyond, .. } = opening.preamble;
+        if let Some(server) = beyond
+            && (secure || self.objection_to(opening.socket.tcp()?).is_none())
+        {
+            return Ok(Answered::Relay(Relay::new(server, preamble, opening.socket)));
+        }
+        let wire = preamble.answer(&mut opening.socket, wire::spoken()).await?;
+        let card = opening.read_card().await?;
+        Ok(Answered::Applicant(Applicant { socket: opening.socket, secure, wire, card }))
+    }
+
+    /// Tells a caller that it refuses why.
+    pub async fn judge(
+        &self,
+        Applicant { socket, secure, wire, .. }: Applicant,
+    ) -> Result<Arrival, Error> {
+        let (transport, holder) = if secure {
+            self.shake_hands(socket).await?
+        } else {
+            let objection = self.objection_to(socket.tcp()?);
+            (Box::new(socket) as _, objection.map_or(Ok(None), |why| Err(Error::Refused(why))))
         };
         let mut connection = Connection::new(transport).limit(HELLO_MAX);
         connection.peer.wire = wire;
@@ -176,12 +216,11 @@ impl Admission {
             Some(holder) if self.own.role() == Role::Keeper && holder.serial != UNLISTED => {
                 Err(Error::Refused(ISSUED.into()))
             }
-            // The caller tries again.
             Some(holder)
                 if self.holds_back(holder.serial)
                     && !matches!(hello.purpose, Purpose::Survey | Purpose::Admin) =>
             {
-                Err(Error::Closed)
+                Err(put_off(&hello))
             }
             Some(holder) => {
                 let credential = self.first_credential(&holder, &hello)?;
@@ -210,8 +249,8 @@ impl Admission {
         match self.known.lock().register.renews(holder.serial, first) {
             Some(true) => Ok(first),
             Some(false) => Err(Error::Refused(format!("the credential does not renew @{first}"))),
-            // The caller tries again, and the next review will tell.
-            None => Err(Error::Closed),
+            // The next review will tell.
+            None => Err(put_off(hello)),
         }
     }
 
@@ -249,6 +288,10 @@ impl Admission {
     }
 }
 
+fn put_off(hello: &Hello) -> Error {
+    Error::PutOff(hello.secret.map(|secret| secret.session()))
+}
+
 fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
     let (role, rights) = (holder.role, holder.rights());
     let needs =
@@ -279,6 +322,7 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Probe(_)
         | Purpose::MetadataProbe(_)
         | Purpose::Blocks
+        | Purpose::Uploads
         | Purpose::Report
         | Purpose::Keeper
         | Purpose::Admin => Ok(rights),

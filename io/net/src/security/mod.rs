@@ -12,7 +12,7 @@ mod register;
 mod role;
 mod session;
 
-pub use admission::Admission;
+pub use admission::{Admission, Answered, Applicant};
 pub use authority::{Authority, AuthorityError, Issued};
 pub use credential::{Credential, Serials, VARIABLE};
 pub use role::Role;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::blocks::{BlockLink, Progress, Reply, Request, Sign};
+use baton_net::greeting::Purpose;
 use baton_net::security::SessionSecret;
 use baton_net::{Dialer, clock};
 use baton_protocol::pack::PackId;
@@ -29,6 +30,8 @@ pub(crate) struct RealRoutes {
     store: Option<(RouteId, Arc<dyn Store>)>,
     router: Arc<Mutex<Router>>,
     known: Mutex<Known>,
+    /// Each upload that is under way has a clone. Whichever call dials a link, uploads may need it.
+    uploading: Arc<()>,
     runtime: Handle,
 }
 
@@ -57,6 +60,7 @@ impl RealRoutes {
         Arc::new(RealRoutes {
             router: Arc::new(Mutex::new(Router::new(dialer.cluster().leases))),
             known: Mutex::default(),
+            uploading: Arc::default(),
             store: store.map(|store| (RouteId::of("the store"), store)),
             runtime: Handle::current(),
             dialer,
@@ -77,13 +81,13 @@ impl RealRoutes {
     }
 
     pub async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded, StoreError> {
-        let weight = Weight::of_upload(upload.body.len());
+        let (weight, _uploading) = (Weight::of_upload(upload.body.len()), self.uploading.clone());
         self.travel(&upload.routing_key(), weight, |route| self.attempt_upload(route, &upload))
             .await
     }
 
     pub async fn copy(self: Arc<Self>, copy: BlockCopy) -> Result<Copied, StoreError> {
-        let BlockCopy { file, block, original } = copy;
+        let (BlockCopy { file, block, original }, _uploading) = (copy, self.uploading.clone());
         let attempt = async |route| {
             if let Some(store) = self.store_at(route) {
                 let copied = baton_store::copy_block(&**store, original, block.key(file)).await;
@@ -298,7 +302,14 @@ impl RealRoutes {
                 };
                 router.carried(now, route, direction, bytes, took);
             };
-            *link = Some(Arc::new(BlockLink::dial(self.dialer.clone(), address.clone(), heard)));
+            let is_uploading = Arc::strong_count(&self.uploading) > 1;
+            let purpose = if is_uploading { Purpose::Uploads } else { Purpose::Blocks };
+            *link = Some(Arc::new(BlockLink::dial_for(
+                purpose,
+                self.dialer.clone(),
+                address.clone(),
+                heard,
+            )));
         }
         link.clone()
     }

@@ -1,6 +1,7 @@
 //! Admits a link for blocks, for servers and gateways alike.
 
 use baton_gateway::{Caller, Gateway, Usage};
+use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::message::Rights;
 
@@ -11,8 +12,9 @@ use crate::process::seats::{Need, Seats, WIDE};
 pub async fn serve(
     (gateway, seats): (&Gateway, &Seats),
     (connection, rights, place): (Connection, Rights, Place),
-    need: Need,
+    purpose: &Purpose,
 ) -> Result<(), Error> {
+    let need = if *purpose == Purpose::Uploads { Need::Claims } else { Need::Working };
     let seat = seats.take_some(rights.credential, WIDE, need)?;
     drop(place);
     let usage = Usage::default();

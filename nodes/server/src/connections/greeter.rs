@@ -1,37 +1,117 @@
 //! Accepts connections and checks their credentials, for servers, gateways and keepers alike.
+//!
+//! A caller waits in the [lobby](super::lobby) until it has begun its handshake, then for its turn in a **lane**,
+//! and then for a place among the [greetings](super::greetings). Sessions with claims have a lane and places of
+//! their own. They are known by their cards, which prove nothing, so a card earns no more than that, and an
+//! excuse for the time in which we keep its caller waiting.
 
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::greeting::{Arrival, Welcome};
-use baton_net::security::Admission;
+use baton_net::greeting::{Arrival, Opening, Purpose, Welcome};
+use baton_net::security::{Admission, Answered, Applicant};
 use baton_net::{Cluster, Connection, Dialer, Error, clock};
-use baton_protocol::Tick;
+use baton_protocol::{SessionId, Tick};
 use futures::FutureExt;
-use tokio::io::Interest;
+use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::{JoinHandle, unconstrained};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
-use super::greetings::{Greeting, Greetings, source_of};
+use super::greetings::{Greetings, source_of};
+use super::lobby::{Lobby, Stage, Visit};
 use super::overload::{CROWD, LONG_WAIT, Overload};
-use crate::process::Pool;
 use crate::process::seats::Seats;
+use crate::process::{Pool, memory};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// That is fewer than the seats that strangers may have, so the last address still finds one.
-const RELAYS_PER_GREETING: usize = 4;
+const RELAYS_PER_GREETING: usize = 2;
 const GREETERS_MAX: usize = 4;
+/// So many of a lane's handshakes may wait for a greeter to begin them. With more, those that have begun would
+/// wait behind them, and all would end together, after their callers had given up.
+const LANE_WIDTH: usize = 16;
+/// This part of the places is for sessions with claims.
+const CLAIMS_SHARE: usize = 4;
+/// A session may have so many calls in that lane, so whoever has seen its card cannot fill it.
+const CALLS_PER_CARD: usize = 8;
+/// No client waits longer for its turn.
+const QUEUE_MAX: Duration = Duration::from_secs(15);
+/// How often a caller that waits, or an empty port, is looked at.
+const LOOK_EVERY: Duration = Duration::from_millis(400);
+/// What Linux lets wait for `accept`, unless it has been told otherwise.
+const BACKLOG: usize = 4096;
 
 /// A caller's place among the greetings.
 pub struct Place {
-    _permit: OwnedSemaphorePermit,
-    /// The kernel's queue of callers was last empty then.
+    _permit: Option<OwnedSemaphorePermit>,
+    /// The earliest that it may have reached this machine.
     pub since: Tick,
-    /// The callers that were being greeted when this one got in.
-    pub others: usize,
+}
+
+/// What a server's shards know of their clients, and must be told.
+pub trait Shards: Send + Sync {
+    fn have_claims_of(&self, session: SessionId) -> bool;
+
+    /// A caller with this card is being kept waiting.
+    fn keep_out(&self, session: SessionId);
+}
+
+/// Whom the greeter tells of its queues.
+#[derive(Default)]
+pub struct Onlookers {
+    pub overload: Arc<Overload>,
+    pub shards: Option<Arc<dyn Shards>>,
+}
+
+struct Greeter {
+    admission: Arc<Admission>,
+    onlookers: Arc<Onlookers>,
+    threads: Handle,
+    lobby: Arc<Lobby>,
+    ordinary: Lane,
+    for_claims: Lane,
+    cards: Cards,
+    /// Whoever asks for a relay shows no credential, so addresses share those as credentials do seats.
+    relays: Seats,
+}
+
+struct Lane {
+    turns: Arc<Semaphore>,
+    greetings: Greetings,
+}
+
+impl Lane {
+    fn of(places: usize) -> Lane {
+        Lane { turns: Arc::new(Semaphore::new(LANE_WIDTH)), greetings: Greetings::new(places) }
+    }
+}
+
+/// How many calls with each card are in the lane for claims.
+#[derive(Default)]
+struct Cards(parking_lot::Mutex<baton_protocol::Holdings>);
+
+struct ShownCard<'a>(&'a Cards, SessionId);
+
+impl Cards {
+    fn show(&self, session: SessionId) -> Option<ShownCard<'_>> {
+        let mut shown = self.0.lock();
+        (shown.of(session.0) < CALLS_PER_CARD).then(|| {
+            shown.take(session.0, 1);
+            ShownCard(self, session)
+        })
+    }
+}
+
+impl Drop for ShownCard<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().give_back(self.1.0, 1);
+    }
 }
 
 /// Runs `admit` in a task of its own for each caller that passes the admission check. It is given the caller's
@@ -43,105 +123,211 @@ pub fn greet_callers<F: Future<Output = Result<(), Error>> + Send + 'static>(
     admission: Arc<Admission>,
     listener: TcpListener,
     places: usize,
-    overload: Arc<Overload>,
+    onlookers: Arc<Onlookers>,
     admit: impl Fn(Arrival, Place) -> F + Clone + Send + Sync + 'static,
 ) -> std::io::Result<()> {
     let threads = Handle::current().metrics().num_workers().min(GREETERS_MAX);
-    let greeters = Pool::start("greeter", threads)?;
-    tokio::spawn(accept(admission, listener, greeters, places, overload, admit));
+    let threads = Pool::start("greeter", threads)?;
+    let for_claims = if onlookers.shards.is_some() { places / CLAIMS_SHARE } else { 0 };
+    let greeter = Arc::new(Greeter {
+        admission,
+        onlookers,
+        threads: threads.handle().clone(),
+        lobby: Lobby::new(memory::lobby_for(places)),
+        ordinary: Lane::of(places - for_claims),
+        for_claims: Lane::of(for_claims),
+        cards: Cards::default(),
+        relays: Seats::new(RELAYS_PER_GREETING * places),
+    });
+    tokio::spawn(async move {
+        let _threads = threads;
+        accept(greeter, listener, admit).await
+    });
     Ok(())
 }
 
 async fn accept<F: Future<Output = Result<(), Error>> + Send + 'static>(
-    admission: Arc<Admission>,
+    greeter: Arc<Greeter>,
     listener: TcpListener,
-    greeters: Pool,
-    places: usize,
-    overload: Arc<Overload>,
     admit: impl Fn(Arrival, Place) -> F + Clone + Send + Sync + 'static,
 ) {
-    // Whoever asks for a relay shows no credential, so addresses share those as credentials do seats.
-    let (greetings, relays) = (Greetings::new(places), Seats::new(RELAYS_PER_GREETING * places));
-    let (mut since, mut watch) = (clock::tick(), None::<JoinHandle<()>>);
+    // All who had called by `since` have been accepted. So have those of `round`, after a backlog more.
+    let (mut since, mut round, mut accepted_in_round) = (clock::tick(), clock::tick(), 0);
     loop {
+        greeter.onlookers.overload.note_accepted_until(since);
         let accepted = match unconstrained(listener.accept()).now_or_never() {
             Some(queued) => queued,
-            None => listener.accept().inspect(|_| since = clock::tick()).await,
-        };
-        match accepted {
-            Ok((stream, from)) => {
-                let (admit, admission, relays) = (admit.clone(), admission.clone(), relays.clone());
-                let (_permit, greeting, gives_way) = greetings.enter(source_of(from)).await;
-                if watch.as_ref().is_none_or(JoinHandle::is_finished)
-                    && greetings.under_way() > CROWD
-                {
-                    let (greeters, greetings) = (greeters.handle().clone(), greetings.clone());
-                    watch = Some(tokio::spawn(watch_queue(greeters, greetings, overload.clone())));
-                }
-                let judged = greeters.handle().spawn(async move {
-                    tokio::select! {
-                        biased;
-                        judged = judge(&admission, stream, greeting) => judged,
-                        () = await_greetings_end() => Err(Error::Silent),
-                        _ = gives_way => Err(Error::Closed),
-                    }
-                });
-                tokio::spawn(async move {
-                    let greet = async {
-                        let (arrival, others) = judged.await.map_err(|_| Error::Closed)??;
-                        let is_relay = matches!(arrival, Arrival::Relay(_));
-                        let _relay = is_relay.then(|| relays.take(source_of(from))).transpose()?;
-                        admit(arrival, Place { _permit, since, others }).await
-                    };
-                    match greet.await {
-                        Ok(()) | Err(Error::Io(_) | Error::Closed) => {}
-                        Err(error) => tracing::warn!(%from, %error, "turned a caller away"),
-                    }
-                });
+            None => {
+                let next = timeout(LOOK_EVERY, listener.accept()).await;
+                (since, round, accepted_in_round) = (clock::tick(), clock::tick(), 0);
+                let Ok(accepted) = next else { continue };
+                accepted
             }
+        };
+        let (stream, from) = match accepted {
+            Ok(caller) => caller,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(Duration::from_millis(100)).await;
+                continue;
             }
+        };
+        let (greeter, admit) = (greeter.clone(), admit.clone());
+        let visit = greeter.lobby.enter(source_of(from)).await;
+        tokio::spawn(async move {
+            let greet = async {
+                let (arrival, place) = greeter.greet((stream, from), visit, since).await?;
+                let is_relay = matches!(arrival, Arrival::Relay(_));
+                let _relay = is_relay.then(|| greeter.relays.take(source_of(from))).transpose()?;
+                // What a caller takes in the lobby must stay small.
+                Box::pin(admit(arrival, place)).await
+            };
+            match greet.await {
+                Ok(()) | Err(Error::Io(_) | Error::Closed | Error::PutOff(_)) => {}
+                Err(error) => tracing::warn!(%from, %error, "turned a caller away"),
+            }
+        });
+        accepted_in_round += 1;
+        if accepted_in_round == BACKLOG {
+            (since, round, accepted_in_round) = (round, clock::tick(), 0);
         }
     }
 }
 
-/// Times the wait for a greeter while a crowd is being greeted. Handshakes share the greeters, so in a
-/// long queue none may end for seconds.
-async fn watch_queue(greeters: Handle, greetings: Greetings, overload: Arc<Overload>) {
-    while greetings.under_way() > CROWD {
-        let (mut turn, mut was_late) = (greeters.spawn(async {}), false);
-        while timeout(LONG_WAIT, &mut turn).await.is_err() {
-            was_late = true;
-            overload.note_crowd(clock::tick());
+impl Greeter {
+    async fn greet(
+        &self,
+        (stream, from): (TcpStream, SocketAddr),
+        (visit, mut gives_way): (Visit, oneshot::Receiver<()>),
+        since: Tick,
+    ) -> Result<(Arrival, Place), Error> {
+        let mut patience = await_greetings_end().boxed();
+        let answer = async {
+            let opening = Opening::read(stream).await?;
+            visit.reach(Stage::Opened);
+            self.admission.answer(opening).await
+        };
+        let applicant = tokio::select! {
+            biased;
+            answered = answer => match answered? {
+                Answered::Relay(relay) => return Ok((Arrival::Relay(relay), Place { _permit: None, since })),
+                Answered::Applicant(applicant) => applicant,
+            },
+            () = &mut patience => return Err(Error::Silent),
+            _ = &mut gives_way => return Err(Error::Closed),
+        };
+
+        let (card, queued) = (applicant.card, clock::tick());
+        let has_claims = |it: &SessionId| self.shards().is_some_and(|all| all.have_claims_of(*it));
+        let shown = card.filter(has_claims).and_then(|session| self.cards.show(session));
+        let (stage, lane) = match shown {
+            Some(_) => (Stage::Claiming, &self.for_claims),
+            None => (Stage::Queued, &self.ordinary),
+        };
+        visit.reach(stage);
+        let enter = async {
+            let turn = lane.turns.clone().acquire_owned().await.expect("it is never closed");
+            // Handshakes for those that have given up would make all others give up too.
+            match self.admission.wants_credentials() && applicant.has_hung_up() {
+                true => Err(Error::Closed),
+                false => Ok((turn, lane.greetings.enter(source_of(from)).await)),
+            }
+        };
+        let is_waiting = || clock::tick() - queued < QUEUE_MAX && !applicant.has_hung_up();
+        let (turn, (permit, greeting, is_displaced)) = tokio::select! {
+            biased;
+            entered = enter => entered?,
+            () = self.tell_of_wait(card, queued, is_waiting) => return Err(Error::Closed),
+            _ = gives_way => {
+                self.note_late(card, queued);
+                return Err(Error::Closed);
+            }
+        };
+        drop(visit);
+
+        let (begin, mut begun) = oneshot::channel::<()>();
+        let judge = judge(self.admission.clone(), applicant, (turn, begin), patience);
+        let judged = self.threads.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                _ = is_displaced => Err(Error::Closed),
+                judged = judge => judged.map(|arrival| (arrival, greeting.has_got_in())),
+            }
+        }));
+        let is_waiting = || clock::tick() - queued < QUEUE_MAX;
+        tokio::select! { biased; _ = &mut begun => {}, () = self.tell_of_wait(card, queued, is_waiting) => {} }
+        let overload = &self.onlookers.overload;
+        if clock::tick() - queued > LONG_WAIT {
+            overload.note_entry(clock::tick());
         }
-        match was_late {
-            true => overload.note_entry(clock::tick()),
-            false => sleep(LONG_WAIT / 3).await,
+
+        let judged = judged.await.map_err(|_| Error::Closed)?;
+        if let (Err(Error::PutOff(Some(session))), Some(shards)) = (&judged, self.shards()) {
+            shards.keep_out(*session);
+        }
+        let (arrival, others) = judged?;
+        let now = clock::tick();
+        overload.note_entry(now);
+        if others + self.lobby.queued() >= CROWD && now - since > LONG_WAIT {
+            overload.note_crowd(now);
+        }
+        if let (None, Arrival::Caller { hello, .. }) = (card, &arrival)
+            && matches!(hello.purpose, Purpose::Link { .. })
+        {
+            overload.note_client_without_card(now);
+        }
+        Ok((arrival, Place { _permit: Some(permit), since }))
+    }
+
+    fn shards(&self) -> Option<&dyn Shards> {
+        self.onlookers.shards.as_deref()
+    }
+
+    /// Tells the onlookers again and again of a caller that is waiting for us. Returns once it no longer is.
+    async fn tell_of_wait(
+        &self,
+        card: Option<SessionId>,
+        since: Tick,
+        is_waiting: impl Fn() -> bool,
+    ) {
+        sleep(since + LONG_WAIT - clock::tick()).await;
+        while is_waiting() {
+            self.note_late(card, since);
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn note_late(&self, card: Option<SessionId>, since: Tick) {
+        let (overload, now) = (&self.onlookers.overload, clock::tick());
+        let greeted = self.ordinary.greetings.under_way() + self.for_claims.greetings.under_way();
+        if self.lobby.queued() + greeted > CROWD {
+            overload.note_crowd(now);
+        }
+        match card {
+            Some(session) => self.shards().into_iter().for_each(|all| all.keep_out(session)),
+            None => overload.note_wait_without_card(since, now),
         }
     }
 }
 
-/// Also returns how many others were being greeted when the caller got in.
+/// Drops `until_begun` once it has done what it can without the caller, so a slow caller holds up no other.
 async fn judge(
-    admission: &Admission,
-    stream: TcpStream,
-    greeting: Greeting,
-) -> Result<(Arrival, usize), Error> {
-    stream.peek(&mut [0]).await?;
-    // Behind a long queue, handshakes for those that have given up would make all others give up too.
-    if admission.wants_credentials() && stream.ready(Interest::READABLE).await?.is_read_closed() {
-        return Err(Error::Closed);
+    admission: Arc<Admission>,
+    applicant: Applicant,
+    until_begun: impl Sized,
+    patience: BoxFuture<'static, ()>,
+) -> Result<Arrival, Error> {
+    let (mut judging, mut until_begun) = (pin!(admission.judge(applicant)), Some(until_begun));
+    let judging = poll_fn(|cx| (judging.poll_unpin(cx), until_begun.take()).0);
+    tokio::select! {
+        biased;
+        judged = judging => judged,
+        () = patience => Err(Error::Silent),
     }
-    greeting.has_spoken();
-    let arrival = admission.accept(stream).await?;
-    let is_in = matches!(arrival, Arrival::Caller { .. });
-    Ok((arrival, if is_in { greeting.has_got_in() } else { 0 }))
 }
 
-/// Each step waits its turn for a processor, as each step of a handshake does. So a queue of our own
-/// does not end the handshakes that are in it.
+/// Each step waits its turn for a processor, as each step of a handshake does, and none is taken while the caller
+/// waits for its turn. So a queue of our own does not end the handshakes that are in it.
 async fn await_greetings_end() {
     const STEPS: u32 = 10;
     for _ in 0..STEPS {

@@ -1,10 +1,10 @@
-//! The connections that have yet to show a credential, and which of them gives way when there are too
+//! The handshakes that are under way, and which of them gives way when there are too
 //! many. Anybody who reaches the port can make these, so they must not keep other callers waiting.
 //!
 //! Thousands of honest machines also call at once, and to break off their handshakes would only make
 //! more work. So a connection gives way only if it is one of many from an address from which nobody is
 //! getting in, or if callers have been waiting while next to nobody got in. Otherwise the next caller
-//! waits in the kernel's queue.
+//! waits in the lobby.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
@@ -19,8 +19,8 @@ use tokio::time::timeout;
 
 /// An address may have this many greetings however they end.
 const FEW: usize = 8;
-/// A caller speaks first, and at once.
-const SILENCE: Duration = Duration::from_millis(100);
+/// Of a longer gap between two looks, the rest is taken for our own slowness.
+const GAP_MAX: Duration = Duration::from_millis(100);
 /// An address's many callers are taken to be honest for so long after the first has come, and after
 /// each that gets in.
 const TRUST: Duration = Duration::from_secs(2);
@@ -54,8 +54,6 @@ struct Table {
     places: usize,
     arrivals: u64,
     all: BTreeMap<u64, Waiting>,
-    /// Those that have sent nothing.
-    silent: BTreeSet<u64>,
     crush: Crush,
     sources: BTreeMap<u64, Source>,
     /// Each source after the number of its greetings.
@@ -76,7 +74,6 @@ struct Crush {
 
 struct Waiting {
     source: u64,
-    since: Tick,
     /// Dropping it tells the connection to give way.
     _sender: oneshot::Sender<()>,
 }
@@ -92,8 +89,7 @@ impl Table {
         let (sender, ended) = oneshot::channel();
         self.arrivals += 1;
         let number = self.arrivals;
-        self.all.insert(number, Waiting { source, since: now, _sender: sender });
-        self.silent.insert(number);
+        self.all.insert(number, Waiting { source, _sender: sender });
         self.change(source, |it| {
             if it.greetings.is_empty() {
                 it.trusted_until = now + TRUST;
@@ -105,7 +101,6 @@ impl Table {
 
     fn remove(&mut self, number: u64) {
         if let Some(Waiting { source, .. }) = self.all.remove(&number) {
-            self.silent.remove(&number);
             self.change(source, |it| _ = it.greetings.remove(&number));
         }
     }
@@ -131,7 +126,7 @@ impl Table {
         if gap >= LULL {
             *crush = Crush::default();
         }
-        (crush.last_look, crush.length) = (now, crush.length + gap.min(SILENCE));
+        (crush.last_look, crush.length) = (now, crush.length + gap.min(GAP_MAX));
         // The other places are kept by callers who have got in.
         if crush.entries * PLACES_PER_ENTRY >= self.places || self.all.len() * 2 < self.places {
             (crush.fruitful_at, crush.entries) = (crush.length, 0);
@@ -149,8 +144,7 @@ impl Table {
         if let Some(flood) = flood {
             return flood.greetings.first().copied();
         }
-        let silent = self.silent.first().filter(|it| now - self.all[it].since >= SILENCE);
-        silent.or(self.all.keys().next()).copied().filter(|_| crush.besieged_until > now)
+        self.all.keys().next().copied().filter(|_| crush.besieged_until > now)
     }
 }
 
@@ -191,10 +185,6 @@ impl Greetings {
 }
 
 impl Greeting {
-    pub fn has_spoken(&self) {
-        self.table.lock().silent.remove(&self.number);
-    }
-
     /// Returns how many others are being greeted.
     pub fn has_got_in(&self) -> usize {
         let mut table = self.table.lock();
@@ -215,11 +205,10 @@ mod tests {
 
     const START: Tick = Tick(0);
 
-    /// Every place is taken, by greetings that have spoken.
+    /// Every place is taken.
     fn table_of(sources: impl Iterator<Item = u64>) -> Table {
         let mut table = Table::default();
         sources.for_each(|source| _ = table.add(source, START));
-        table.silent.clear();
         Table { places: table.all.len(), ..table }
     }
 
@@ -242,16 +231,15 @@ mod tests {
     }
 
     #[test]
-    fn nobody_gives_way_while_a_wave_is_getting_in_however_slow_some_are_to_speak() {
+    fn nobody_gives_way_while_a_wave_is_getting_in() {
         let mut table = table_of(0..100);
-        table.silent.extend(1..=60);
         for second in 0..100 {
             let now = START + Duration::from_secs(second);
             (100..107).for_each(|source| table.count_entry(source, now));
             assert_eq!(wait(&mut table, now, Duration::from_secs(1)), None);
         }
         (1..=100).for_each(|number| table.remove(number));
-        assert!(table.sources.is_empty() && table.by_size.is_empty() && table.silent.is_empty());
+        assert!(table.sources.is_empty() && table.by_size.is_empty());
     }
 
     #[test]
@@ -265,10 +253,9 @@ mod tests {
     }
 
     #[test]
-    fn while_nobody_gets_in_the_silent_give_way_and_then_the_oldest_however_young() {
+    fn while_nobody_gets_in_the_oldest_gives_way_however_young() {
         let mut table = table_of(0..100);
-        table.silent.insert(7);
-        assert_eq!(wait(&mut table, START, TRUST), Some(7));
+        assert_eq!(wait(&mut table, START, TRUST), Some(1));
         (1..=100).for_each(|number| table.remove(number));
         let [young, ..] = [0; 100].map(|_| table.add(0, START + TRUST).0);
         assert_eq!(table.least_deserving(START + TRUST), Some(young));
@@ -292,7 +279,6 @@ mod tests {
         let gives_way = (1..=4).any(|turn| {
             Vec::from_iter(table.all.keys().copied()).into_iter().for_each(|it| table.remove(it));
             (0..100).for_each(|source| _ = table.add(100 * turn + source, now));
-            table.silent.clear();
             let least_deserving = wait(&mut table, now, TRUST / 4);
             now = now + TRUST / 4;
             least_deserving.is_some()

@@ -4,4 +4,5 @@ pub mod blocks;
 pub mod greeter;
 mod greetings;
 pub mod keeper_links;
+mod lobby;
 pub mod overload;

@@ -66,6 +66,9 @@ const CONNECTION_BYTES: u64 = 160 << 10;
 const SHARDS_EXPECTED: usize = 2;
 /// Connections that have yet to say what they want.
 const GREETINGS_MAX: usize = 4096;
+/// Callers that wait to be greeted. Each has a socket and a task, so many take as much as one connection.
+const LOBBY_MAX: usize = 16_384;
+const CALLERS_PER_CONNECTION: usize = 64;
 /// The most descriptors that are kept from callers, for the store, the keepers and the other servers.
 const OWN_FILES_MAX: usize = 4096;
 
@@ -118,11 +121,21 @@ impl Memory {
     }
 }
 
+fn open_files_max() -> usize {
+    getrlimit(Resource::Nofile).current.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX)
+}
+
+/// How many callers may wait for so many places among the greetings.
+pub(crate) fn lobby_for(places: usize) -> usize {
+    LOBBY_MAX.min(32 * places).min(open_files_max() / 8)
+}
+
 /// Callers must never take the descriptors without which the process would lose its store.
 fn connections_within(bytes: u64) -> anyhow::Result<usize> {
-    let files = usize::try_from(getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()))?;
+    let files = open_files_max();
     let by_memory = usize::try_from(bytes / CONNECTION_BYTES)?;
-    let by_files = files - OWN_FILES_MAX.min(files / 8 * 3);
+    let by_memory = by_memory - lobby_for(by_memory / 8) / CALLERS_PER_CONNECTION;
+    let by_files = files - OWN_FILES_MAX.min(files / 8 * 3) - lobby_for(GREETINGS_MAX);
     if by_files < by_memory {
         tracing::warn!(
             "the limit of {files} open files leaves room for {by_files} connections, and --memory for \

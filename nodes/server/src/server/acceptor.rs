@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
-use baton_net::{AdminClient, Cluster, Connection, Dialer, Error, clock};
+use baton_net::{AdminClient, Cluster, Connection, Dialer, Error};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
-use baton_shard::Input;
 use baton_store::{metadata_probe_key, probe_key};
 use futures::future::join_all;
 use tokio::net::TcpListener;
@@ -18,14 +17,15 @@ use tokio::time::{sleep, timeout};
 use super::Server;
 use crate::commands::upgrade;
 use crate::connections::blocks;
-use crate::connections::greeter::{GREETING, Place, greet_callers, refuse, tell_of};
-use crate::connections::overload::{CROWD, LONG_WAIT};
+use crate::connections::greeter::{
+    GREETING, Onlookers, Place, Shards, greet_callers, refuse, tell_of,
+};
 use crate::health::keeper_watch;
 use crate::host::{Command, Hosted, Hosting};
 use crate::identity::ownership;
 use crate::node::Node;
 use crate::node::messages::ToMonitor;
-use crate::process::seats::{Need, STRANGERS, Seat, WIDE};
+use crate::process::seats::{Need, STRANGERS, WIDE};
 use crate::stored::Roster;
 use crate::sweep::settlement;
 
@@ -44,19 +44,26 @@ pub fn start(server: Arc<Server>, listener: TcpListener) -> std::io::Result<()> 
         admission.clone(),
         node.dialer.clone(),
     ));
-    let overload = node.overload.clone();
+    let onlookers = Onlookers { overload: node.overload.clone(), shards: Some(server.clone()) };
     let admit = move |arrival, place| admit(server.clone(), arrival, place);
-    greet_callers(admission, listener, places, overload, admit)
+    greet_callers(admission, listener, places, Arc::new(onlookers), admit)
+}
+
+impl Shards for Server {
+    fn have_claims_of(&self, session: SessionId) -> bool {
+        self.hosting.shards.lock().values().any(|hosted| hosted.has_claims_of(session))
+    }
+
+    fn keep_out(&self, session: SessionId) {
+        for hosted in self.hosting.shards.lock().values().filter(|it| it.has_claims_of(session)) {
+            hosted.keep_out(session);
+        }
+    }
 }
 
 async fn admit(server: Arc<Server>, arrival: Arrival, place: Place) -> Result<(), Error> {
     match arrival {
         Arrival::Caller { connection, hello, rights } => {
-            let (overload, now) = (&server.hosting.node.overload, clock::tick());
-            overload.note_entry(now);
-            if place.others >= CROWD && now - place.since > LONG_WAIT {
-                overload.note_crowd(now);
-            }
             serve(&server, connection, hello, rights, place).await
         }
         Arrival::Relay(relay) => {
@@ -106,7 +113,9 @@ async fn serve(
             let Some((hosted, term)) = find(&server.hosting, shard).await else {
                 return direct(node, connection).await;
             };
-            let seat = seat_for(&server.hosting, &hosted, session, rights.credential).await?;
+            let need = if hosted.has_claims_of(session) { Need::Claims } else { Need::Working };
+            let seat = seats.take_some(rights.credential, 1, need);
+            let seat = seat.inspect_err(|_| hosted.keep_out(session))?;
             let (name, called) = (shown_name(&name, &rights), place.since);
             connection.send(&Welcome::Accepted { term }).await?;
             hosted.tell(Command::Link { connection, seat, session, name, rights, called }).await;
@@ -132,8 +141,8 @@ async fn serve(
         }
         Purpose::Witness { .. } => refuse(connection, "this release is no witness").await,
         Purpose::Keeper => refuse(connection, "this is a server, and no keeper").await,
-        Purpose::Blocks => {
-            blocks::serve((&server.gateway, seats), (connection, rights, place), Need::Working)
+        Purpose::Blocks | Purpose::Uploads => {
+            blocks::serve((&server.gateway, seats), (connection, rights, place), &hello.purpose)
                 .await
         }
         Purpose::Report => {
@@ -215,21 +224,6 @@ async fn find(hosting: &Hosting, shard: ShardId) -> Option<(Hosted, u64)> {
     let term = hosted.claimed().await?;
     // A claimant's links last until somebody wins the claim.
     Some((hosted, if term == 0 { hosting.node.dialer.cluster().term_of(shard) } else { term }))
-}
-
-/// The shard hears of a client that gets none, so that it does not take it for dead.
-async fn seat_for(
-    hosting: &Hosting,
-    hosted: &Hosted,
-    session: SessionId,
-    credential: u64,
-) -> Result<Seat, Error> {
-    let need = if hosted.has_claims_of(session) { Need::Claims } else { Need::Working };
-    let seat = hosting.seats.take_some(credential, 1, need);
-    if seat.is_err() {
-        hosted.tell(Command::Input(Input::KeptOut(session))).await;
-    }
-    seat
 }
 
 async fn answer(server: &Server, request: Request) -> Reply {
