@@ -1,7 +1,8 @@
 """Credentials that expire, and are renewed."""
 import fcntl, os, time
-from harness import case, error_of, get, put
+from harness import background, case, error_of, get, put
 from helpers.lab import ask, wait_for
+from helpers.links import dropping, port
 from helpers.stores import address, frame, mount, said, servers, start, stop_all_but_the_keepers, within
 
 PROMISE = "N73"
@@ -47,6 +48,22 @@ def expired_credential_fails_calls_until_it_is_renewed(c):
         return "the mount does not take up its new credential"
     if (names := sorted(os.listdir(node))) != ["frame", "plate"]:
         return f"a call that had failed was made later: {names}"
+
+
+@case("--servers", "1", "--mounts", "1", "--tls", bug="W4323", promise="N76")
+def change_whose_answer_is_lost_as_the_credential_expires(c):
+    put(c.a + "/frame", b"pixels")
+    ends, outcome = time.time() + 20, []
+    node = mount(c, "node", servers(c)[0], "--credential", issue(c, "farm", "read-write", "--valid-for", "20s"), "--dirsync")
+    fd = os.open(node + "/frame", os.O_RDONLY)
+    os.fchmod(fd, 0o640), os.fstat(fd)
+    with dropping(f"tcp sport {port(c, 0)}"):
+        call = background(lambda: outcome.append(error_of(os.fchmod, fd, 0o600)))
+        time.sleep(max(0, ends - time.time()) + 3)
+    assert within(60, os.mkdir, node + "/shot") == "EKEYEXPIRED"
+    issue(c, "farm", "read-write"), call.join(60)
+    if (outcome, mode := os.stat(c.a + "/frame").st_mode & 0o777) not in (([None], 0o600), (["EKEYEXPIRED"], 0o640)):
+        return f"fchmod has {f'given {outcome[0]}' if outcome else 'not returned'}, and the mode is {mode:o}"
 
 
 @case(*TLS, bug="H205", promise="N74")

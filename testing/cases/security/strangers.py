@@ -1,6 +1,8 @@
 """Connections without a credential, and other users of the same machine."""
 import contextlib, json, os, random, resource, selectors, shutil, signal, socket, struct, subprocess, time
-from harness import BATON, background, case, child, error_of, get, put, run
+from harness import BATON, background, case, child, error_of, get, put, run, spin, threads_of
+from helpers.crowds import LEASES, Claims
+from helpers.shards import address as address_of
 from helpers.users import OTHER, as_user
 
 PROMISE = "D73"
@@ -26,6 +28,10 @@ def say_nothing(address, connections, source=lambda: "127.0.0.66", first=b""):
         dial()
     while True:
         for closed, _ in waiting.select():
+            # The answer to a whole preamble.
+            with contextlib.suppress(OSError):
+                if closed.fileobj.recv(8):
+                    continue
             waiting.unregister(closed.fileobj)
             closed.fileobj.close()
             dial()
@@ -71,6 +77,30 @@ def a_stranger_that_begins_to_speak_from_many_addresses(c):
 @case("--tls", bug="S9")
 def a_stranger_that_begins_to_speak_from_the_same_address(c):
     return crash_beside_a_stranger(c, lambda: "127.0.0.1", b"b")
+
+
+def crash_of_a_slow_server_beside_a_stranger(c, *how):
+    """The survivors' threads compete with busy loops, so each hand-over between two of them takes milliseconds."""
+    claims, cores = Claims(c, server=0), sorted(os.sched_getaffinity(0))[:2]
+    for number in range(16):
+        os.sched_setaffinity(child(spin), [cores[number % len(cores)]])
+    for number in 1, 2:
+        child(say_nothing, address_of(c, number), 9000, *how)
+        for thread in threads_of(c.pid(f"server-{number}")):
+            error_of(os.sched_setaffinity, thread, cores), error_of(os.setpriority, os.PRIO_PROCESS, thread, 7)
+    time.sleep(8)
+    claims.come_last_after_the_death_of("server-0")
+    return claims.what_went_wrong()
+
+
+@case("--tls", *LEASES, bug="L4321", promise="D17", busy=True)
+def a_stranger_with_many_addresses_at_a_slow_server(c):
+    return crash_of_a_slow_server_beside_a_stranger(c, many_addresses, b"b")
+
+
+@case("--tls", *LEASES, bug="L4321", promise="D17", busy=True)
+def a_stranger_that_begins_its_handshakes_at_a_slow_server(c):
+    return crash_of_a_slow_server_beside_a_stranger(c, many_addresses, b"BATS\xff\xff\xff\xff\x16")
 
 
 def flags_of_make_run():

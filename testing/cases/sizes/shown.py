@@ -1,9 +1,11 @@
 """A size or an mtime that one mount has shown, and what another shows once that mount is dead or paused."""
 import fcntl, os, signal, struct, termios, threading, time
-from harness import case, error_of, put, timed
+from harness import background, case, error_of, put, timed
 from helpers.constants import SHORT_LEASE
 from helpers.files import size_without_sync
+from helpers.links import cut_off
 from helpers.processes import wait_until
+from helpers.shards import extra_mount
 
 PROMISE = "B4"
 LONG_LEASE = ("--write-lease", "60s")
@@ -83,6 +85,20 @@ def size_of_kept_writes_goes_back_in_a_pause(c):
     c.signal("mount-0", signal.SIGSTOP)
     threading.Timer(6, c.signal, ("mount-0", signal.SIGCONT)).start()
     if not error_of(lambda: later.append(os.stat(c.b + "/frame").st_size)) and later[0] < shown:
+        return f"the size went back from {shown} to {later[0]}"
+
+
+@case(*LONG_LEASE, "--store", "{dir}/metadata,data={small}/data", small="64M", bug="W223")
+def end_that_a_read_of_kept_writes_has_shown_goes_back_in_a_cut(c):
+    put(c.a + "/log", b"old")
+    fd, later = os.open(extra_mount(c, "cut", group=4242) + "/log", os.O_RDWR | os.O_APPEND), []
+    c.fill()
+    os.write(fd, b"n" * 100_000)
+    assert (shown := len(os.pread(fd, 200_000, 0))) == 100_003
+    with cut_off(c, "mount-cut"):
+        (look := background(error_of, lambda: later.append(os.stat(c.b + "/log").st_size))).join(7)
+    look.join(60)
+    if later and later[0] < shown:
         return f"the size went back from {shown} to {later[0]}"
 
 

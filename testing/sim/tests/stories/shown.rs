@@ -133,6 +133,20 @@ fn readers_wait_for_any_silent_client_that_has_shown_kept_writes() {
 }
 
 #[test]
+fn so_they_do_for_one_that_has_read_them_and_is_cut_off() {
+    let (defence, symptom) = (Defence::ReadersWaitForWhatWasShown, "the size went backward");
+    needs_with(Settings::default(), defence, symptom, async |stage| {
+        let ((writer, file), full) =
+            (stage.writer(), stage.cluster.fill_store(Room::OnlyForMetadata));
+        file.write(0..40).await.unwrap();
+        file.read(0..40).await.unwrap();
+        stage.cluster.isolate_client(&writer).heal_after(3 * READ_LEASE);
+        _ = stage.cluster.client().stat(stage.file).await;
+        full.heal();
+    });
+}
+
+#[test]
 fn below_level_14_kept_writes_are_not_shown() {
     let settings = Settings { upgraded_at: std::time::Duration::MAX, ..Settings::default() };
     tell_with(settings, async |stage| {
