@@ -25,7 +25,7 @@ Time in which the server itself keeps a client from renewing does not count agai
 - *Let the client say that it has claims.* The shard knows, and its word also serves mounts of release 0.3.0.
 
 ## Cost
-A lone credential gets 70% of the seats without claims, where it got 75%, and 87% with them. A relay counts twice. A client whose link gives way loses its cache of that shard.
+A lone credential gets 70% of the seats without claims, where it got 75%, and 87% with them. A client whose link gives way loses its cache of that shard.
 The server copies the set of sessions with holds five times a second.
 
 ## Tests

@@ -13,7 +13,7 @@
 use std::ops::RangeInclusive;
 
 use baton_protocol::message::Rights;
-use baton_protocol::{SessionId, ShardId};
+use baton_protocol::{SessionId, ShardId, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -65,6 +65,8 @@ pub struct Peer {
     pub release: String,
     /// The serial of the credential that a caller has shown, or zero.
     pub credential: u64,
+    /// When that credential does.
+    pub expires: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -107,7 +107,9 @@ impl GatewayProcess {
         ));
         let admitting = process.clone();
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        greeter::greet_callers(admission, listener, memory.greetings(), Arc::default(), admit)?;
+        let onlookers =
+            greeter::Onlookers { seats: Some(process.seats.clone()), ..Default::default() };
+        greeter::greet_callers(admission, listener, memory.greetings(), onlookers.into(), admit)?;
         Ok(process)
     }
 

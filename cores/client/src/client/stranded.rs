@@ -5,8 +5,7 @@
 //!
 //! - A change that somebody is waiting for is *withdrawn*, so that it is not made long after its
 //!   caller was told that it had failed. If it may have been made already, its caller waits until the
-//!   shard can say, or is killed. A client that the servers turn away may never hear. Its error says that
-//!   the outcome is unknown.
+//!   shard can say, or is killed. For a client that the servers turn away, that is once they let it in again.
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
 
 use baton_protocol::message::{Fate, Reply};
@@ -64,9 +63,7 @@ impl Core {
         // Its reply was waiting for the log. Asked again, the shard answers from its stored state.
         let is_worth_repeating = pending.op.only_looks() && fate == Fate::Unknown && !was_withdrawn;
         // Other changes take or give up the client's own claims, which it can undo.
-        let must_wait = pending.op.is_guarded()
-            && !pending.is_orphaned
-            && matches!(why, StoreRefusal::Store { .. });
+        let must_wait = pending.op.is_guarded() && !pending.is_orphaned;
         if is_worth_repeating {
             session.requests.dispatch(turn, links, seq);
         } else if is_void || !pending.op.is_change() {

@@ -210,8 +210,9 @@ impl Admission {
         let hello: Hello = connection.recv().await?;
         let mut connection = connection.limit(GREETING_MAX);
         let release = hello.about.release.chars().filter(char::is_ascii_graphic).take(RELEASE_MAX);
-        let shown = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
-        connection.peer = Peer { wire, release: release.collect(), credential: shown };
+        let shown = holder.iter().flatten().next();
+        let (credential, expires) = (shown.map_or(0, |it| it.serial), shown.map(|it| it.expires));
+        connection.peer = Peer { wire, release: release.collect(), credential, expires };
         let rights = holder.and_then(|holder| match holder {
             Some(holder) if self.own.role() == Role::Keeper && holder.serial != UNLISTED => {
                 Err(Error::Refused(ISSUED.into()))

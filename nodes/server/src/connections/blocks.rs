@@ -6,7 +6,7 @@ use baton_net::{Connection, Error};
 use baton_protocol::message::Rights;
 
 use super::greeter::Place;
-use crate::process::seats::{Need, Seats, WIDE};
+use crate::process::seats::{BLOCKS, Need, Seats};
 
 /// Serves it until it ends, or its seat is wanted back.
 pub async fn serve(
@@ -15,7 +15,7 @@ pub async fn serve(
     purpose: &Purpose,
 ) -> Result<(), Error> {
     let need = if *purpose == Purpose::Uploads { Need::Claims } else { Need::Working };
-    let seat = seats.take_some(rights.credential, WIDE, need)?;
+    let seat = seats.take_some(rights.credential, BLOCKS, need)?;
     drop(place);
     let usage = Usage::default();
     let given_back = seat.keep(|| match () {

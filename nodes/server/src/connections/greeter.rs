@@ -7,6 +7,7 @@
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,6 @@ use baton_net::security::{Admission, Answered, Applicant};
 use baton_net::{Cluster, Connection, Dialer, Error, clock};
 use baton_protocol::{SessionId, Tick};
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -31,7 +31,7 @@ use crate::process::{Pool, memory};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// That is fewer than the seats that strangers may have, so the last address still finds one.
-const RELAYS_PER_GREETING: usize = 2;
+const RELAYS_PER_GREETING: usize = 4;
 const GREETERS_MAX: usize = 4;
 /// So many of a lane's handshakes may wait for a greeter to begin them. With more, those that have begun would
 /// wait behind them, and all would end together, after their callers had given up.
@@ -40,6 +40,10 @@ const LANE_WIDTH: usize = 16;
 const CLAIMS_SHARE: usize = 4;
 /// A session may have so many calls in that lane, so whoever has seen its card cannot fill it.
 const CALLS_PER_CARD: usize = 8;
+/// So many callers may have had to give way and not be closed yet. Nobody then waits for each.
+const LEAVING_MAX: usize = 256;
+/// A flood's callers that say too little are kept for so many greetings. Each that is closed calls again at once.
+const FLOOD_GREETINGS: usize = 6;
 /// No client waits longer for its turn.
 const QUEUE_MAX: Duration = Duration::from_secs(15);
 /// How often a caller that waits, or an empty port, is looked at.
@@ -62,10 +66,11 @@ pub trait Shards: Send + Sync {
     fn keep_out(&self, session: SessionId);
 }
 
-/// Whom the greeter tells of its queues.
+/// What the greeter knows of its process, and tells of its queues.
 #[derive(Default)]
 pub struct Onlookers {
     pub overload: Arc<Overload>,
+    pub seats: Option<Seats>,
     pub shards: Option<Arc<dyn Shards>>,
 }
 
@@ -74,6 +79,8 @@ struct Greeter {
     onlookers: Arc<Onlookers>,
     threads: Handle,
     lobby: Arc<Lobby>,
+    /// The descriptors that it has besides those of free seats, and the most callers that its memory allows.
+    lobby_room: Range<usize>,
     ordinary: Lane,
     for_claims: Lane,
     cards: Cards,
@@ -129,15 +136,17 @@ pub fn greet_callers<F: Future<Output = Result<(), Error>> + Send + 'static>(
     let threads = Handle::current().metrics().num_workers().min(GREETERS_MAX);
     let threads = Pool::start("greeter", threads)?;
     let for_claims = if onlookers.shards.is_some() { places / CLAIMS_SHARE } else { 0 };
+    let leaving = LEAVING_MAX.min(memory::files_for_newcomers().div_ceil(4));
     let greeter = Arc::new(Greeter {
         admission,
         onlookers,
         threads: threads.handle().clone(),
-        lobby: Lobby::new(memory::lobby_for(places)),
+        lobby: Lobby::new(leaving),
+        lobby_room: memory::files_for_newcomers() - leaving..memory::lobby_for(places),
         ordinary: Lane::of(places - for_claims),
         for_claims: Lane::of(for_claims),
         cards: Cards::default(),
-        relays: Seats::new(RELAYS_PER_GREETING * places),
+        relays: Seats::new(RELAYS_PER_GREETING * places, usize::MAX / 2),
     });
     tokio::spawn(async move {
         let _threads = threads;
@@ -153,8 +162,9 @@ async fn accept<F: Future<Output = Result<(), Error>> + Send + 'static>(
 ) {
     // All who had called by `since` have been accepted. So have those of `round`, after a backlog more.
     let (mut since, mut round, mut accepted_in_round) = (clock::tick(), clock::tick(), 0);
+    let overload = &greeter.onlookers.overload;
     loop {
-        greeter.onlookers.overload.note_accepted_until(since);
+        overload.note_accepted_until(since);
         let accepted = match unconstrained(listener.accept()).now_or_never() {
             Some(queued) => queued,
             None => {
@@ -173,7 +183,9 @@ async fn accept<F: Future<Output = Result<(), Error>> + Send + 'static>(
             }
         };
         let (greeter, admit) = (greeter.clone(), admit.clone());
-        let visit = greeter.lobby.enter(source_of(from)).await;
+        let free = greeter.onlookers.seats.as_ref().map_or(0, Seats::free_sockets);
+        let room = (greeter.lobby_room.start + free).min(greeter.lobby_room.end);
+        let visit = greeter.lobby.enter(source_of(from), room).await;
         tokio::spawn(async move {
             let greet = async {
                 let (arrival, place) = greeter.greet((stream, from), visit, since).await?;
@@ -190,6 +202,10 @@ async fn accept<F: Future<Output = Result<(), Error>> + Send + 'static>(
         accepted_in_round += 1;
         if accepted_in_round == BACKLOG {
             (since, round, accepted_in_round) = (round, clock::tick(), 0);
+            overload.note_entry(round);
+        }
+        if accepted_in_round >= CROWD && clock::tick() - since > LONG_WAIT {
+            overload.note_crowd(clock::tick());
         }
     }
 }
@@ -201,7 +217,16 @@ impl Greeter {
         (visit, mut gives_way): (Visit, oneshot::Receiver<()>),
         since: Tick,
     ) -> Result<(Arrival, Place), Error> {
-        let mut patience = await_greetings_end().boxed();
+        let patience = async {
+            for _ in 0..FLOOD_GREETINGS {
+                sleep(GREETING).await;
+                if !self.lobby.is_flooded() {
+                    break;
+                }
+            }
+            // Its words may have come while we were not running.
+            sleep(LONG_WAIT).await;
+        };
         let answer = async {
             let opening = Opening::read(stream).await?;
             visit.reach(Stage::Opened);
@@ -213,7 +238,7 @@ impl Greeter {
                 Answered::Relay(relay) => return Ok((Arrival::Relay(relay), Place { _permit: None, since })),
                 Answered::Applicant(applicant) => applicant,
             },
-            () = &mut patience => return Err(Error::Silent),
+            () = patience => return Err(Error::Silent),
             _ = &mut gives_way => return Err(Error::Closed),
         };
 
@@ -246,7 +271,7 @@ impl Greeter {
         drop(visit);
 
         let (begin, mut begun) = oneshot::channel::<()>();
-        let judge = judge(self.admission.clone(), applicant, (turn, begin), patience);
+        let judge = judge(self.admission.clone(), applicant, (turn, begin));
         let judged = self.threads.spawn(Box::pin(async move {
             tokio::select! {
                 biased;
@@ -315,19 +340,18 @@ async fn judge(
     admission: Arc<Admission>,
     applicant: Applicant,
     until_begun: impl Sized,
-    patience: BoxFuture<'static, ()>,
 ) -> Result<Arrival, Error> {
     let (mut judging, mut until_begun) = (pin!(admission.judge(applicant)), Some(until_begun));
     let judging = poll_fn(|cx| (judging.poll_unpin(cx), until_begun.take()).0);
     tokio::select! {
         biased;
         judged = judging => judged,
-        () = patience => Err(Error::Silent),
+        () = await_greetings_end() => Err(Error::Silent),
     }
 }
 
-/// Each step waits its turn for a processor, as each step of a handshake does, and none is taken while the caller
-/// waits for its turn. So a queue of our own does not end the handshakes that are in it.
+/// Each step waits its turn for a processor, as each step of a handshake does. So a queue of our own
+/// does not end the handshakes that are in it.
 async fn await_greetings_end() {
     const STEPS: u32 = 10;
     for _ in 0..STEPS {

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
 /// More callers than this from one address are a crowd, which gives way before others that have come as far.
 const FEW: usize = 8;
-/// This part of the room is for those that have had to give way and are not closed yet, so nobody waits for each.
-const LEAVING: usize = 8;
+/// So many callers that have yet to begin a handshake are no farm's.
+const FLOOD: usize = 1024;
 
 /// How far a caller has come. Whoever floods the port fills one of these, and the fullest gives way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +27,8 @@ pub enum Stage {
 }
 
 pub struct Lobby {
-    room: Arc<Semaphore>,
-    limit: usize,
+    /// For those that have had to give way, until they are closed.
+    leaving: Semaphore,
     table: Mutex<Table>,
 }
 
@@ -51,7 +51,6 @@ type Group = (Stage, u64);
 pub struct Visit {
     lobby: Arc<Lobby>,
     number: u64,
-    _room: OwnedSemaphorePermit,
 }
 
 impl Table {
@@ -88,23 +87,32 @@ impl Table {
 }
 
 impl Lobby {
-    pub fn new(sockets: usize) -> Arc<Lobby> {
-        let (room, limit) =
-            (Arc::new(Semaphore::new(sockets)), sockets - sockets.div_ceil(LEAVING));
-        Arc::new(Lobby { room, limit, table: Mutex::default() })
+    pub fn new(leaving: usize) -> Arc<Lobby> {
+        Arc::new(Lobby { leaving: Semaphore::new(leaving), table: Mutex::default() })
     }
 
-    /// The receiver ends if the caller must give way.
-    pub async fn enter(self: &Arc<Self>, source: u64) -> (Visit, oneshot::Receiver<()>) {
-        let _room = self.room.clone().acquire_owned().await.expect("it is never closed");
+    /// Another gives way if there is `room` for no more. The receiver ends if this caller must.
+    pub async fn enter(
+        self: &Arc<Self>,
+        source: u64,
+        room: usize,
+    ) -> (Visit, oneshot::Receiver<()>) {
+        let leaving = self.leaving.acquire().await.expect("it is never closed");
         let (mut table, (sender, gives_way)) = (self.table.lock(), oneshot::channel());
-        if table.all.len() >= self.limit {
-            table.least_deserving().and_then(|number| table.remove(number));
+        if table.all.len() >= room
+            && let Some(number) = table.least_deserving()
+        {
+            table.remove(number);
+            leaving.forget();
         }
         table.arrivals += 1;
         let number = table.arrivals;
         table.add(number, (Stage::Connected, source), sender);
-        (Visit { lobby: self.clone(), number, _room }, gives_way)
+        (Visit { lobby: self.clone(), number }, gives_way)
+    }
+
+    pub fn is_flooded(&self) -> bool {
+        self.table.lock().stages[..Stage::Queued as usize].iter().any(|it| it.len() > FLOOD)
     }
 
     /// How many wait for their handshakes.
@@ -124,7 +132,9 @@ impl Visit {
 
 impl Drop for Visit {
     fn drop(&mut self) {
-        self.lobby.table.lock().remove(self.number);
+        if self.lobby.table.lock().remove(self.number).is_none() {
+            self.lobby.leaving.add_permits(1);
+        }
     }
 }
 
@@ -139,9 +149,9 @@ mod tests {
 
     /// Whether a caller at one stage keeps its place through a flood at another, from so many addresses.
     fn outlasts(caller: Stage, flood: Stage, addresses: u64) -> bool {
-        let (lobby, mut strangers) = (Lobby::new(64), VecDeque::new());
+        let (lobby, mut strangers) = (Lobby::new(8), VecDeque::new());
         let enter = |source, stage| {
-            let entered = lobby.enter(source).now_or_never().expect("no caller waits for room");
+            let entered = lobby.enter(source, 64).now_or_never().expect("no caller waits for room");
             entered.0.reach(stage);
             entered
         };

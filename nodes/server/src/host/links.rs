@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_net::greeting::Peer;
 use baton_net::{Connection, Error, clock};
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Holdings, Now, SessionId, Tick};
+use baton_protocol::{Holdings, Now, SessionId, Tick, Timestamp};
 use baton_shard::{Effect, Input, LinkId, Shard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
@@ -261,6 +261,12 @@ impl Links {
             (std::mem::replace(&mut it.is_overdue, waits) && waits).then_some(*id)
         });
         neglected.collect()
+    }
+
+    /// The links that will carry nothing more. A change that a client sent by one could not be failed.
+    pub fn expired(&self, now: Timestamp) -> Vec<LinkId> {
+        let expired = self.all.iter().filter(|(_, it)| it.peer.expires.is_some_and(|at| at < now));
+        expired.map(|(id, _)| *id).collect()
     }
 
     /// Closes and returns the links whose seats are wanted back. Those unheard since `idle_since` are idle.

@@ -11,7 +11,7 @@
 //!   wait.
 //! - **Room in a log that is behind.** A session: sessions take turns. A credential: credentials take
 //!   turns. Beyond that: changes wait.
-//! - **Connections to the whole server. One for blocks and a relay count twice, and all relays count
+//! - **Connections to the whole server. One for blocks counts twice, and all relays count
 //!   as one credential.** A session: 1 link. A credential: about 20,000, and 25,000 with claims. All:
 //!   about 29,000, or what the limit on open files leaves. Beyond that: as [`super::seats`] says.
 //! - **Replies that no socket has taken.** A session: 128 KiB, and the replies of one turn. A
@@ -70,7 +70,7 @@ const GREETINGS_MAX: usize = 4096;
 const LOBBY_MAX: usize = 16_384;
 const CALLERS_PER_CONNECTION: usize = 64;
 /// The most descriptors that are kept from callers, for the store, the keepers and the other servers.
-const OWN_FILES_MAX: usize = 4096;
+const OWN_FILES_MAX: usize = 2048;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {
@@ -113,36 +113,42 @@ impl Memory {
     }
 
     pub(crate) fn greetings(&self) -> usize {
-        GREETINGS_MAX.min(self.connections / 8)
+        GREETINGS_MAX.min(self.connections / 8).min(files_for_newcomers())
     }
 
+    /// Callers must never take the descriptors without which the process would lose its store.
     pub(crate) fn seats(&self) -> Seats {
-        Seats::new(self.connections - self.greetings())
+        let (seats, files) = (self.connections - self.greetings(), open_files_max());
+        let own = OWN_FILES_MAX.min(files / 8 * 3);
+        let sockets = files - own - self.greetings() - files_for_newcomers();
+        if sockets < seats / 2 {
+            tracing::warn!(
+                "the limit of {files} open files leaves room for {sockets} connections, and --memory for \
+                 {seats}; raise the hard limit with `ulimit -n` or LimitNOFILE"
+            );
+        }
+        Seats::new(seats, sockets)
     }
+}
+
+/// Each caller in the lobby takes a little of the memory too.
+fn connections_within(bytes: u64) -> anyhow::Result<usize> {
+    let connections = usize::try_from(bytes / CONNECTION_BYTES)?;
+    Ok(connections - lobby_for(connections / 8) / CALLERS_PER_CONNECTION)
+}
+
+/// How many callers may wait for so many places among the greetings, if there are descriptors for them.
+pub(crate) fn lobby_for(places: usize) -> usize {
+    LOBBY_MAX.min(32 * places)
 }
 
 fn open_files_max() -> usize {
     getrlimit(Resource::Nofile).current.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX)
 }
 
-/// How many callers may wait for so many places among the greetings.
-pub(crate) fn lobby_for(places: usize) -> usize {
-    LOBBY_MAX.min(32 * places).min(open_files_max() / 8)
-}
-
-/// Callers must never take the descriptors without which the process would lose its store.
-fn connections_within(bytes: u64) -> anyhow::Result<usize> {
-    let files = open_files_max();
-    let by_memory = usize::try_from(bytes / CONNECTION_BYTES)?;
-    let by_memory = by_memory - lobby_for(by_memory / 8) / CALLERS_PER_CONNECTION;
-    let by_files = files - OWN_FILES_MAX.min(files / 8 * 3) - lobby_for(GREETINGS_MAX);
-    if by_files < by_memory {
-        tracing::warn!(
-            "the limit of {files} open files leaves room for {by_files} connections, and --memory for \
-             {by_memory}; raise the hard limit with `ulimit -n` or LimitNOFILE"
-        );
-    }
-    Ok(by_memory.min(by_files))
+/// The greetings get so many descriptors at most, and the lobby at least. It also has those of free seats.
+pub(crate) fn files_for_newcomers() -> usize {
+    open_files_max() / 16
 }
 
 /// The store's client may have a copy of each block that is on its way.

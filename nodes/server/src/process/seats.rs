@@ -5,6 +5,7 @@
 //! without claims for one that has some, and in turns if all have. Only a credential that has more than its share
 //! gives any back.
 
+use std::iter::zip;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,10 +16,6 @@ use tokio::sync::Notify;
 
 /// Whoever asks for a relay shows no credential, so all of them share this one.
 pub const STRANGERS: u64 = u64::MAX;
-/// A link for blocks can also have a thousand calls that wait for buffers, and a relay has two sockets.
-pub const WIDE: usize = 2;
-/// This part of all seats is only for callers with claims, but for half of it that a credential's first may take.
-const RESERVE: usize = 16;
 /// Connections give way until this part is free besides, so that a whole wave of callers finds room.
 const SLACK: usize = 64;
 /// A caller that has been refused calls again sooner than this.
@@ -27,6 +24,13 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 const FIRST_WORDS: Duration = Duration::from_secs(1);
 /// While there are more connections with claims than seats, each keeps its own for this long.
 const TURN: Duration = Duration::from_secs(8);
+
+/// What a connection takes of the memory, in links, and of the descriptors.
+pub type Size = [usize; 2];
+pub const LINK: Size = [1, 1];
+/// It can also have a thousand calls that wait for buffers.
+pub const BLOCKS: Size = [2, 1];
+pub const RELAY: Size = [1, 2];
 
 /// How much a connection needs its seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,32 +51,65 @@ struct Shared {
 
 #[derive(Default)]
 struct Table {
-    limit: usize,
-    taken: Holdings,
+    /// In the order of a [`Size`].
+    supplies: [Supply; 2],
     refused_until: Tick,
     /// The latest spell in which callers with claims have kept being refused.
     claims_refused_since: Tick,
     claims_refused_until: Tick,
 }
 
+#[derive(Default)]
+struct Supply {
+    limit: usize,
+    taken: Holdings,
+    /// Only for callers with claims, but for half of it that a credential's first connection may take.
+    reserve: usize,
+    /// A credential gets so many times what it leaves to others, and with claims twice that and one more.
+    greed: usize,
+}
+
 /// It is given back when this is dropped.
 pub struct Seat {
     seats: Seats,
     credential: u64,
-    width: usize,
+    size: Size,
     pub since: Tick,
 }
 
-impl Table {
-    /// A lone credential gets seven tenths of the seats, and seven eighths with claims.
-    fn has_room(&self, credential: u64, need: Need, slack: usize) -> bool {
-        let (held, reserve) = (self.taken.of(credential), self.limit / RESERVE);
+impl Supply {
+    fn has_room(&self, credential: u64, need: Need, wanted: usize) -> bool {
+        let held = self.taken.of(credential);
         let kept_free = match need {
-            Need::Claims => held / 7,
-            _ if held == 0 => reserve / 2,
-            _ => reserve + held / 3,
+            Need::Claims => held / (2 * self.greed + 1),
+            _ if held == 0 => self.reserve / 2,
+            _ => self.reserve + held / self.greed,
         };
-        self.taken.total() + kept_free + slack < self.limit
+        self.taken.total() + kept_free + wanted <= self.limit
+    }
+}
+
+impl Table {
+    /// A lone credential gets seven tenths of the memory, and seven eighths with claims. It gets nine tenths of
+    /// the descriptors, of which a farm may have no more than it needs.
+    fn new(links: usize, sockets: usize) -> Table {
+        let supply = |limit, part: usize, greed| Supply {
+            limit,
+            reserve: limit / part,
+            greed,
+            ..Supply::default()
+        };
+        Table { supplies: [supply(links, 16, 3), supply(sockets, 32, 15)], ..Table::default() }
+    }
+
+    fn take(&mut self, credential: u64, size: Size, need: Need) -> bool {
+        let fits =
+            zip(&self.supplies, size).all(|(it, wanted)| it.has_room(credential, need, wanted));
+        if fits {
+            zip(&mut self.supplies, size)
+                .for_each(|(it, wanted)| it.taken.take(credential, wanted));
+        }
+        fits
     }
 
     fn note_refusal(&mut self, need: Need, now: Tick) {
@@ -86,7 +123,9 @@ impl Table {
     }
 
     fn wants_back(&self, credential: u64, need: Need, age: Duration, now: Tick) -> bool {
-        let lacks_room = |need| !self.has_room(credential, need, self.limit / SLACK);
+        let lacks_room = |need| {
+            !self.supplies.iter().all(|it| it.has_room(credential, need, 2 + it.limit / SLACK))
+        };
         let are_claims_kept_out = now < self.claims_refused_until && lacks_room(Need::Claims);
         match need {
             _ if age < FIRST_WORDS => false,
@@ -103,37 +142,36 @@ impl Table {
 }
 
 impl Seats {
-    pub fn new(limit: usize) -> Seats {
-        let table = Mutex::new(Table { limit, ..Table::default() });
+    pub fn new(links: usize, sockets: usize) -> Seats {
+        let table = Mutex::new(Table::new(links, sockets));
         Seats(Arc::new(Shared { table, refusals: Notify::new() }))
     }
 
     pub fn take(&self, credential: u64) -> Result<Seat, Error> {
-        self.take_some(credential, 1, Need::Working)
+        self.take_some(credential, LINK, Need::Working)
     }
 
     /// For a connection that its caller can do without. It gets none unless most seats are free.
     pub fn take_spare(&self, credential: u64) -> Option<Seat> {
-        let (taken, limit) = self.figures();
-        (taken < limit / 4).then(|| self.take(credential).ok())?
+        let are_plenty =
+            self.0.table.lock().supplies.iter().all(|it| it.taken.total() < it.limit / 4);
+        are_plenty.then(|| self.take(credential).ok())?
     }
 
-    pub fn take_some(&self, credential: u64, width: usize, need: Need) -> Result<Seat, Error> {
+    pub fn take_some(&self, credential: u64, size: Size, need: Need) -> Result<Seat, Error> {
         let (mut table, now) = (self.0.table.lock(), clock::tick());
-        if !table.has_room(credential, need, width - 1) {
+        if !table.take(credential, size, need) {
             table.note_refusal(need, now);
             self.0.refusals.notify_waiters();
             let why = "its credential has all the connections that --memory and the limit on open files allow";
             return Err(Error::Refused(why.into()));
         }
-        table.taken.take(credential, width);
-        Ok(Seat { seats: self.clone(), credential, width, since: now })
+        Ok(Seat { seats: self.clone(), credential, size, since: now })
     }
 
-    /// How many are taken, and how many there are.
-    pub fn figures(&self) -> (usize, usize) {
-        let table = self.0.table.lock();
-        (table.taken.total(), table.limit)
+    pub fn free_sockets(&self) -> usize {
+        let [_, sockets] = &self.0.table.lock().supplies;
+        sockets.limit - sockets.taken.total()
     }
 
     /// Whether a caller has just been refused. Otherwise no seat is wanted back.
@@ -160,7 +198,8 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.seats.0.table.lock().taken.give_back(self.credential, self.width);
+        let supplies = &mut self.seats.0.table.lock().supplies;
+        zip(supplies, self.size).for_each(|(it, held)| it.taken.give_back(self.credential, held));
     }
 }
 
@@ -172,15 +211,17 @@ mod tests {
 
     /// Returns how many it has got.
     fn fill(table: &mut Table, credential: u64, need: Need) -> usize {
-        let before = table.taken.total();
-        while table.has_room(credential, need, 0) {
-            table.taken.take(credential, 1);
-        }
-        table.taken.total() - before
+        (0..).take_while(|_| table.take(credential, LINK, need)).count()
     }
 
     fn table() -> Table {
-        Table { limit: 1600, ..Table::default() }
+        Table::new(1600, 1 << 20)
+    }
+
+    #[test]
+    fn descriptors_bound_connections_too_and_have_their_own_reserve() {
+        let mut table = Table::new(1 << 20, 1600);
+        assert_eq!([Need::Working, Need::Claims].map(|it| fill(&mut table, 1, it)), [1454, 96]);
     }
 
     #[test]
@@ -195,19 +236,15 @@ mod tests {
     fn a_credential_for_each_caller_passes_neither_the_reserve_nor_the_limit() {
         let mut table = table();
         for (need, total) in [(Need::Working, 1550), (Need::Claims, 1600)] {
-            for credential in 0..5000 {
-                if table.has_room(credential, need, 0) {
-                    table.taken.take(credential, 1);
-                }
-            }
-            assert_eq!(table.taken.total(), total);
+            (0..5000).for_each(|credential| _ = table.take(credential, LINK, need));
+            assert_eq!(table.supplies[0].taken.total(), total);
         }
     }
 
     #[test]
     fn those_who_need_their_seats_least_give_way_first_and_only_beyond_their_share() {
         let mut table = table();
-        table.taken.take(2, 10);
+        table.take(2, [10, 10], Need::Working);
         fill(&mut table, 1, Need::Claims);
         let wanted = |table: &Table, credential, age, now| {
             [Need::Idle, Need::Working, Need::Claims]

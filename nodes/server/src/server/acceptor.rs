@@ -25,7 +25,7 @@ use crate::host::{Command, Hosted, Hosting};
 use crate::identity::ownership;
 use crate::node::Node;
 use crate::node::messages::ToMonitor;
-use crate::process::seats::{Need, STRANGERS, WIDE};
+use crate::process::seats::{LINK, Need, RELAY, STRANGERS};
 use crate::stored::Roster;
 use crate::sweep::settlement;
 
@@ -44,7 +44,11 @@ pub fn start(server: Arc<Server>, listener: TcpListener) -> std::io::Result<()> 
         admission.clone(),
         node.dialer.clone(),
     ));
-    let onlookers = Onlookers { overload: node.overload.clone(), shards: Some(server.clone()) };
+    let onlookers = Onlookers {
+        overload: node.overload.clone(),
+        seats: Some(server.hosting.seats.clone()),
+        shards: Some(server.clone()),
+    };
     let admit = move |arrival, place| admit(server.clone(), arrival, place);
     greet_callers(admission, listener, places, Arc::new(onlookers), admit)
 }
@@ -67,7 +71,7 @@ async fn admit(server: Arc<Server>, arrival: Arrival, place: Place) -> Result<()
             serve(&server, connection, hello, rights, place).await
         }
         Arrival::Relay(relay) => {
-            let _seat = server.hosting.seats.take_some(STRANGERS, WIDE, Need::Working)?;
+            let _seat = server.hosting.seats.take_some(STRANGERS, RELAY, Need::Working)?;
             drop(place);
             let (me, cluster) =
                 (server.hosting.node.me.shard, server.hosting.node.dialer.cluster());
@@ -114,7 +118,7 @@ async fn serve(
                 return direct(node, connection).await;
             };
             let need = if hosted.has_claims_of(session) { Need::Claims } else { Need::Working };
-            let seat = seats.take_some(rights.credential, 1, need);
+            let seat = seats.take_some(rights.credential, LINK, need);
             let seat = seat.inspect_err(|_| hosted.keep_out(session))?;
             let (name, called) = (shown_name(&name, &rights), place.since);
             connection.send(&Welcome::Accepted { term }).await?;
