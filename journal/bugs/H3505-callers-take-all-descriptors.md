@@ -10,7 +10,7 @@ Seats and greetings were counted from `--memory` alone. Once callers had the las
 The expiry had the cause of [L3503](L3503-stand-in-expires-those-it-refuses.md).
 
 ## The rule, and the fix
-Callers never get what the process needs for itself. `Memory::seats` keeps three eighths of the limit from them, or 2,048 if that is less, in servers and gateways. The process warns at its start if that leaves under half of what its memory allows.
+Callers never get what the process needs for itself. `Memory::seats` keeps three eighths of the limit from them, or 2,048 if that is less, in servers and gateways. The process warns at its start if that leaves fewer than 8,192, and fewer than its memory allows.
 The first connection of a credential used to pass whatever was taken, so a farm with a credential for each machine had no bound at all. It now has one.
 
 We first bounded memory and descriptors by one number. With a limit of 20,000, that left one credential 8,200 seats, of which each link for blocks took two: too few for 4,300 clients that had fitted before. They are now counted apart.

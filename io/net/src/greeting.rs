@@ -11,6 +11,7 @@
 //! 4. The caller sends a [`Hello`], and the server a [`Welcome`].
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId, Timestamp};
@@ -30,12 +31,15 @@ const DIRECT: u16 = u16::MAX;
 /// Marks the route that one relay asks of another. An earlier release finds no such server, and hangs up.
 const RELAYED: u16 = 1 << 15;
 
+/// To renew its claims a mount must also ask for news and test its ways, so all calls show its session's card.
+static LAST_LINKED: AtomicU64 = AtomicU64::new(0);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The [`Cluster::id`] that the caller expects, once it knows one.
     pub cluster: Option<u64>,
     pub purpose: Purpose,
-    /// Shows that the session that the purpose names is the caller's. Other calls may have one for their card.
+    /// Shows that the session that the purpose names is the caller's.
     pub secret: Option<SessionSecret>,
     #[serde(deserialize_with = "if_present")]
     pub about: About,
@@ -171,7 +175,8 @@ pub(crate) async fn call_named(
     }
     let keys = credential.map(Credential::keys);
     if keys.is_some() && wire >= 21 {
-        let SessionId(session) = hello.secret.map_or(SessionId(0), |it| it.session());
+        let linking = hello.purpose.session().inspect(|it| LAST_LINKED.store(it.0, Relaxed));
+        let session = linking.map_or(LAST_LINKED.load(Relaxed), |it| it.0);
         socket.write_all(&[&[CARD][..], &session.to_le_bytes()].concat()).await?;
     }
     let mut connection = Connection::new(match &keys {

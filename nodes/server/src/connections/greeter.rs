@@ -48,6 +48,8 @@ const FLOOD_GREETINGS: usize = 6;
 const QUEUE_MAX: Duration = Duration::from_secs(15);
 /// How often a caller that waits, or an empty port, is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(400);
+/// Those without claims take turns, or the looks at a flood would be all that a slow server does.
+const LOOKS_APART: Duration = Duration::from_millis(1);
 /// What Linux lets wait for `accept`, unless it has been told otherwise.
 const BACKLOG: usize = 4096;
 
@@ -243,8 +245,8 @@ impl Greeter {
         };
 
         let (card, queued) = (applicant.card, clock::tick());
-        let has_claims = |it: &SessionId| self.shards().is_some_and(|all| all.have_claims_of(*it));
-        let shown = card.filter(has_claims).and_then(|session| self.cards.show(session));
+        let shown =
+            card.filter(|it| self.has_claims(*it)).and_then(|session| self.cards.show(session));
         let (stage, lane) = match shown {
             Some(_) => (Stage::Claiming, &self.for_claims),
             None => (Stage::Queued, &self.ordinary),
@@ -304,6 +306,10 @@ impl Greeter {
         Ok((arrival, Place { _permit: Some(permit), since }))
     }
 
+    fn has_claims(&self, session: SessionId) -> bool {
+        self.shards().is_some_and(|all| all.have_claims_of(session))
+    }
+
     fn shards(&self) -> Option<&dyn Shards> {
         self.onlookers.shards.as_deref()
     }
@@ -318,7 +324,11 @@ impl Greeter {
         sleep(since + LONG_WAIT - clock::tick()).await;
         while is_waiting() {
             self.note_late(card, since);
-            sleep(LOOK_EVERY).await;
+            let pause = match card.is_some_and(|it| self.has_claims(it)) {
+                true => LOOK_EVERY,
+                false => LOOK_EVERY.max(LOOKS_APART * self.lobby.queued() as u32),
+            };
+            sleep(pause.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
         }
     }
 

@@ -69,6 +69,8 @@ const GREETINGS_MAX: usize = 4096;
 /// Callers that wait to be greeted. Each has a socket and a task, so many take as much as one connection.
 const LOBBY_MAX: usize = 16_384;
 const CALLERS_PER_CONNECTION: usize = 64;
+/// A server that stands in for another may get so many links from a large farm.
+const FARM: usize = 8192;
 /// The most descriptors that are kept from callers, for the store, the keepers and the other servers.
 const OWN_FILES_MAX: usize = 2048;
 
@@ -121,7 +123,7 @@ impl Memory {
         let (seats, files) = (self.connections - self.greetings(), open_files_max());
         let own = OWN_FILES_MAX.min(files / 8 * 3);
         let sockets = files - own - self.greetings() - files_for_newcomers();
-        if sockets < seats / 2 {
+        if sockets < seats.min(FARM) {
             tracing::warn!(
                 "the limit of {files} open files leaves room for {sockets} connections, and --memory for \
                  {seats}; raise the hard limit with `ulimit -n` or LimitNOFILE"
