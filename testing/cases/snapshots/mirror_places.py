@@ -41,7 +41,7 @@ def later_run_begins_no_mirror_where_one_has_been(c):
         must(c, "mirror", "moana", place, *options)
 
 
-@case(*ALONE, bug="L3304")
+@case(*ALONE, bug="P4204")
 def mirror_and_its_copy_leave_each_others_snapshots_alone(c):
     top, vault = show(c)
     must(c, "mirror", "moana", vault), shutil.copytree(vault, vault + "2")

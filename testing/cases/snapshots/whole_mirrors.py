@@ -1,8 +1,9 @@
 """A run of `baton mirror` succeeds only if the mirror has all that it should, and nothing drops a last copy."""
-import os, shutil, signal, time
-from harness import Cluster, case, put
+import glob, json, os, shutil, signal, time
+from harness import Cluster, case, error_of, put
 from helpers.commands import begin, command, end_of, must, stop_once
 from helpers.mirrors import ALONE, FRAME, blocks, listed, restored, show
+from helpers.processes import wait_until
 
 PROMISE = "N22"
 
@@ -111,3 +112,54 @@ def work_that_only_the_mirror_has_outlasts_an_adoption(c):
         assert len(listed(vault)) == 1
     finally:
         adopted.destroy()
+
+
+@case(*ALONE, bug="L4201")
+def own_old_snapshot_never_replaces_a_newer_one(c):
+    """Runs that take no snapshot leave that of the first run in the volume. A second stands for a day."""
+    top, vault = show(c)
+    put(top + "/scene", b"old"), must(c, "mirror", "moana", vault, "--keep", "1s=1"), time.sleep(1.1)
+    put(top + "/scene", b"new"), must(c, "snapshot", "create", "moana@nightly"), must(c, "mirror", "moana", vault, "--no-snapshot")
+    must(c, "snapshot", "delete", "moana@nightly"), must(c, "mirror", "moana", vault, "--no-snapshot")
+    if (found := restored(c, vault, "scene")) != b"new":
+        return f"the mirror has only {listed(vault)}, and restores {found}"
+
+
+@case(*ALONE, bug="L4205")
+def scheduled_snapshots_are_copied_although_the_oldest_goes_during_the_first_copy(c):
+    top, vault = show(c)
+    for shot in range(600):
+        os.mkdir(f"{top}/{shot}"), put(f"{top}/{shot}/frame", FRAME[shot:shot + 40_000])
+    must(c, "volume", "set", "/moana", "--keep", "1s=100")
+    assert wait_until(lambda: len(os.listdir(top + "/.snapshot")) >= 4, 90)
+    must(c, "volume", "set", "/moana", "--keep", "none")
+    oldest, *others = sorted(os.listdir(top + "/.snapshot"))
+    if stop_once(mirror := begin(c, "mirror", "moana", vault), lambda: glob.glob(vault + "/data/_*/*+")):
+        must(c, "snapshot", "delete", "moana@" + oldest), mirror.send_signal(signal.SIGCONT)
+    status, words = end_of(mirror)
+    assert status == 0, words
+    if missing := set(others) - set(names := listed(vault)):
+        return f"the run has succeeded, and the mirror lacks {sorted(missing)}"
+    assert names[-1].startswith("mirror-") and names[:-1] == sorted(names[:-1]), names
+    must(c, "mirror", "moana", vault), must(c, "restore", vault, "--verify")
+
+
+@case(*ALONE, bug="P4207", fails="always")
+def damaged_directory_keeps_no_other_out_of_the_mirror(c):
+    """The filler makes the shard write the directories' objects, and the restart makes it read them."""
+    top, vault = show(c)
+    for name in "a", "bad", "z":
+        os.mkdir(f"{top}/{name}"), put(f"{top}/{name}/frame", b"frame")
+    must(c, "mirror", "moana", vault), put(top + "/bad/more", b"more"), os.mkdir(c.a + "/filler")
+    for number in range(2500):
+        with open(f"{c.a}/filler/{number:0200}", "wb") as file:
+            file.write(FRAME[:3000])
+    head = f"{c.dir}/store/dir/{json.loads(must(c, 'where', '/moana/bad', '--json'))['id']}+"
+    for verb in "down", "up", "down":
+        must(c, verb, c.dir)
+    os.pwrite(os.open(head, os.O_WRONLY), b"rot!", 30), must(c, "up", c.dir)
+    assert error_of(os.listdir, top + "/bad") == "EIO"
+    put(top + "/z/new", b"new work")
+    words = command(c, "mirror", "moana", vault)[1]
+    if restored(c, vault, "z/new") != b"new work":
+        return f"new work in a sound directory is in no backup: {words}"
