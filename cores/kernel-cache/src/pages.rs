@@ -9,6 +9,7 @@ use baton_protocol::{Inode, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::in_hand::{InHand, Transit};
+use crate::residue::Residue;
 use crate::size::Size;
 
 /// What can be under way.
@@ -42,6 +43,8 @@ pub struct Pages {
     /// Counts the requests that have filled pages, and how many of those came before a drop of all pages.
     fills: u64,
     dropped_fills: u64,
+    #[serde(skip)]
+    residue: Residue,
     /// When the last write-back arrived.
     #[serde(skip)]
     written_back_at: Option<Tick>,
@@ -94,6 +97,7 @@ pub struct Standing {
 #[derive(Default)]
 pub struct Dropping {
     fills: u64,
+    fetches: u64,
     missed_writes: u64,
 }
 
@@ -106,6 +110,7 @@ impl Pages {
         Pages {
             size: Size::new(inode),
             version: Some(inode.data_version),
+            residue: Residue::none(),
             seems_a_hole: is_a_hole(inode),
             is_nameless: inode.nlink == 0,
             ..Pages::default()
@@ -132,6 +137,27 @@ impl Pages {
     /// A request has arrived after which the kernel will keep some page.
     pub fn will_fill(&mut self) {
         self.fills += 1;
+    }
+
+    /// The kernel is about to get these pages.
+    pub fn fetched(&mut self, bytes: Range<u64>) {
+        self.residue.fetched(bytes);
+    }
+
+    /// The most that the kernel may have.
+    pub fn cached_bytes(&self) -> u64 {
+        let fetched = self.residue.bytes().unwrap_or(if self.is_empty() { 0 } else { u64::MAX });
+        fetched.min(self.size.at_most().max(self.size.newest()))
+    }
+
+    /// What to drop in order to be rid of so many of those.
+    pub fn oldest(&self, bytes: u64) -> Vec<Range<u64>> {
+        self.residue.oldest(if bytes < self.cached_bytes() { bytes } else { u64::MAX })
+    }
+
+    /// The data version with whose changes since the pages can be brought up to date, if there is one.
+    pub fn oldest_version(&self) -> Option<u64> {
+        self.version.filter(|_| !self.has(Busy::Bypass))
     }
 
     pub fn start(&mut self, work: Busy) {
@@ -330,6 +356,11 @@ impl Pages {
         at.into_iter().for_each(|at| _ = self.owed.swap_remove(at));
     }
 
+    /// Until when other mounts are sure to wait for all the catch-ups in hand.
+    pub fn owed_until(&self) -> Option<Tick> {
+        self.owed.iter().copied().min()
+    }
+
     /// Whether a catch-up would help, and none is in hand.
     pub fn needs_catch_up(&self, cover: &Range<Tick>, now: Tick) -> bool {
         self.owed.is_empty() && now < cover.end && self.has_had_a_gap(cover, now)
@@ -368,7 +399,13 @@ impl Pages {
     }
 
     pub fn start_drop(&self) -> Dropping {
-        Dropping { fills: self.fills, missed_writes: self.missed_writes }
+        let Pages { fills, missed_writes, .. } = *self;
+        Dropping { fills, fetches: self.residue.fetches(), missed_writes }
+    }
+
+    /// These pages have been dropped, but for those of fetches, which have no bytes yet.
+    pub fn end_drop_of(&mut self, dropping: &Dropping, bytes: &Range<u64>) {
+        self.residue.dropped(bytes, dropping.fetches);
     }
 
     /// `version` was current before the drop began, so whatever was read since is no older. But a
@@ -376,6 +413,12 @@ impl Pages {
     pub fn end_drop(&mut self, dropping: Dropping, version: Option<u64>) {
         self.dropped_fills = self.dropped_fills.max(dropping.fills);
         self.written &= !self.is_empty();
+        self.end_drop_of(&dropping, &(0..u64::MAX));
+        self.end_drop_of_changes(dropping, version);
+    }
+
+    /// The same for a drop of all that has changed from [`Pages::oldest_version`] up to `version`.
+    pub fn end_drop_of_changes(&mut self, dropping: Dropping, version: Option<u64>) {
         let is_unspoilt = dropping.missed_writes == self.missed_writes;
         self.version = version.filter(|_| is_unspoilt).or(self.version);
     }

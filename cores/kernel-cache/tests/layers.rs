@@ -6,8 +6,8 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "node_id", "timing", "size", "in_hand", "pages", "originals", "read_gate", "places", "unrest",
-        "renewal", "name_gate", "errands", "recall", "ledger", "duties",
+        "node_id", "timing", "size", "in_hand", "residue", "pages", "burden", "originals", "read_gate",
+        "places", "unrest", "renewal", "name_gate", "errands", "recall", "ledger", "duties",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

@@ -2,7 +2,7 @@
 //!
 //! Mappings, `sendfile` and their like use cached pages and consult no timeout. So we keep a table, in memory
 //! that the **deputy** shares, of when the gate must be shut and each file's pages are due to go. While we
-//! give signs of life it leaves the pages, since we drop them ourselves.
+//! give signs of life it drops only those that we have found to be due, since its table may be behind.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, getppid, kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
-use crate::drops::Drops;
+use crate::drops::{Cached, Drops};
 use crate::kernel::has_ended;
 use crate::read_gate::{self, Groups};
 use crate::side_process::{self, Alarm};
@@ -30,8 +30,13 @@ const REST_MAX: Duration = Duration::from_millis(900);
 const FILES_MAX: usize = 1 << 20;
 const NEVER: u64 = u64::MAX;
 
-/// A file's node and size, and when its pages are due.
-type Entry = [AtomicU64; 3];
+/// A file's node, when its pages are due, and its [`Cached`].
+type Entry = [AtomicU64; 5];
+
+fn file_of([node, _, size, bytes, is_urgent]: &Entry) -> (NodeId, Cached) {
+    let [node, size, bytes, is_urgent] = [node, size, bytes, is_urgent].map(|it| it.load(SeqCst));
+    (NodeId(node), Cached { size, bytes, is_urgent: is_urgent != 0 })
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Table {
@@ -49,7 +54,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub(crate) fn new(custody: Custody) -> io::Result<Table> {
-        let (head, rest) = sys::shared_words::<AtomicU64>(3 + 3 * FILES_MAX)?.split_at(3);
+        let (head, rest) = sys::shared_words::<AtomicU64>(3 + 5 * FILES_MAX)?.split_at(3);
         head[2].store(NEVER, SeqCst);
         Ok(Table {
             last_sign: &head[0],
@@ -78,9 +83,10 @@ impl Table {
         self.in_use().len() == FILES_MAX
     }
 
-    /// All files that have a post, and some that have had one.
-    pub(crate) fn files(self) -> impl Iterator<Item = NodeId> {
-        self.in_use().iter().map(|[node, ..]| NodeId(node.load(SeqCst)))
+    /// All files that have a post, and some that have had one. The urgent ones come first.
+    pub(crate) fn files(self) -> impl Iterator<Item = (NodeId, Cached)> {
+        let files = self.in_use().iter().map(file_of);
+        files.clone().filter(|it| it.1.is_urgent).chain(files.filter(|it| !it.1.is_urgent))
     }
 }
 
@@ -105,6 +111,9 @@ fn next_look() -> u64 {
 }
 
 impl Deputy {
+    /// The pages are due whether or not we give signs of life.
+    pub const AT_ONCE: u64 = 0;
+
     pub(crate) fn of(table: Table) -> Deputy {
         Deputy { table, free: Vec::new() }
     }
@@ -140,18 +149,20 @@ impl Deputy {
     pub fn post(&mut self, node: NodeId) -> Option<Post> {
         let used = self.table.used.load(SeqCst) as usize;
         let at = self.free.pop().or((used < FILES_MAX).then_some(used))?;
-        let [its_node, _, due] = &self.table.entries[at];
+        let [its_node, due, ..] = &self.table.entries[at];
         due.store(NEVER, SeqCst);
         its_node.store(node.0, SeqCst);
         self.table.used.store(used.max(at + 1) as u64, SeqCst);
         Some(Post(at))
     }
 
-    /// `due` is in nanoseconds since the machine's start. The size only guides the parts.
-    pub fn plan(&self, post: &Post, due_and_size: Option<(u64, u64)>) {
-        let (due, size) = due_and_size.unwrap_or((NEVER, 0));
-        let [_, its_size, its_due] = &self.table.entries[post.0];
-        its_size.store(size, SeqCst);
+    /// When the drop must begin if we stand still, in nanoseconds since the machine's start, or [`Deputy::AT_ONCE`].
+    pub fn plan(&self, post: &Post, plan: Option<(u64, Cached)>) {
+        let [_, its_due, size, bytes, is_urgent] = &self.table.entries[post.0];
+        let Some((due, cached)) = plan else { return its_due.store(NEVER, SeqCst) };
+        size.store(cached.size, SeqCst);
+        bytes.store(cached.bytes, SeqCst);
+        is_urgent.store(cached.is_urgent.into(), SeqCst);
         its_due.store(due, SeqCst);
     }
 
@@ -184,6 +195,7 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 
     let alarm = Alarm::new();
     // The last deputy may have been killed in the middle of this.
     table.dues.send_due(connection, now());
+    let mut was_silent = false;
     while !table.custody.is_over() {
         let rest = table.rest.load(SeqCst);
         let may_rest = if table.dues.soonest() == NEVER { rest } else { 0 };
@@ -207,21 +219,22 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 
         if table.dues.soonest() <= next_look() {
             table.dues.send_due(connection, next_look());
         }
-        drops.look();
-        if table.last_sign.load(SeqCst) + SILENCE.as_nanos() as u64 > now {
+        let is_silent = table.last_sign.load(SeqCst) + SILENCE.as_nanos() as u64 <= now;
+        if std::mem::replace(&mut was_silent, is_silent) && !is_silent {
             drops.forget_parts();
-            continue;
         }
-        for [node, size, due] in table.in_use() {
-            let (was_due, node) = (due.load(SeqCst), NodeId(node.load(SeqCst)));
-            if was_due > now {
-                continue;
-            } else if !drops.begin(connection, node, size.load(SeqCst)) {
-                break;
+        let horizon = if is_silent { now } else { Deputy::AT_ONCE };
+        for entry @ [_, due, ..] in table.in_use() {
+            let was_due = due.load(SeqCst);
+            if was_due <= horizon
+                && let (node, cached) = file_of(entry)
+                && drops.begin(node, cached)
+            {
+                // No page comes back before the next plan.
+                _ = due.compare_exchange(was_due, NEVER, SeqCst, SeqCst);
             }
-            // No page comes back before the next plan.
-            _ = due.compare_exchange(was_due, NEVER, SeqCst, SeqCst);
         }
-        drops.begin_parts(connection);
+        drops.begin_parts();
+        drops.advance(connection);
     }
 }

@@ -91,14 +91,15 @@ impl LastStores {
         self.mappable.load(SeqCst) > 0
     }
 
-    /// Counts the request if it is a write-back.
-    pub(crate) fn note(self, request: &[u8]) {
+    /// Counts the request if it is a write-back, and returns whether it is.
+    pub(crate) fn note(self, request: &[u8]) -> bool {
         let word =
             |at: usize| request.as_chunks().0.get(at).map_or(0, |it| u32::from_ne_bytes(*it));
         if is_write_back(word) {
             let node = NodeId(u64::from_ne_bytes(request.as_chunks().0[2]));
             self.unsaved[bucket(node.ino())].fetch_add(1, SeqCst);
         }
+        is_write_back(word)
     }
 
     /// For a thread that is about to read requests.
@@ -149,7 +150,7 @@ impl Intake {
             true => sys::read_by_way_of(device, self.head, buffer),
             false => rustix::io::read(device, &mut *buffer),
         };
-        _ = read.inspect(|len| self.stores.note(&buffer[..*len]));
+        _ = read.inspect(|len| _ = self.stores.note(&buffer[..*len]));
         self.head[OPCODE].store(IDLE, SeqCst);
         read
     }

@@ -110,10 +110,12 @@ pub fn shelter(child: Pid) {
         let mut tops = tops.iter().map(|it| Path::new("/sys/fs/cgroup").join(it));
         if let Some(top) = tops.find(|it| it.join("cgroup.procs").exists()) {
             _ = std::fs::create_dir(top.join(SHELTER));
-            _ = std::fs::write(
-                top.join(SHELTER).join("cgroup.procs"),
-                child.as_raw_pid().to_string(),
-            );
+            let members = top.join(SHELTER).join("cgroup.procs");
+            if let Err(error) = std::fs::write(&members, child.as_raw_pid().to_string())
+                && error.raw_os_error() != Some(libc::ESRCH)
+            {
+                tracing::warn!(%error, ?members, "a helper stays in this mount's control group, and is killed or frozen with it");
+            }
         }
     }
 }
@@ -170,32 +172,38 @@ impl Alarm {
     }
 }
 
-/// Places for child processes that each write one notice, and share our memory and descriptors.
+/// Places for child processes that write notices, and share our memory and descriptors.
 /// Starting one neither allocates nor locks, and only the places that are used take memory.
-pub struct Writers(Box<[MaybeUninit<Writer>]>);
+pub struct Writers<T>(Box<[MaybeUninit<Writer<T>>]>);
 
-type Job = (Pid, i32, [u8; 40]);
+type Job<T> = (Pid, i32, fn(BorrowedFd, T), T);
 
 #[repr(C, align(16))]
-struct Writer {
+struct Writer<T> {
     stack: [u8; 16 << 10],
-    job: Job,
+    job: Job<T>,
 }
 
-impl Writers {
-    pub fn new(places: usize) -> Writers {
+impl<T: Copy + Send + 'static> Writers<T> {
+    pub fn new(places: usize) -> Writers<T> {
         Writers(Box::new_uninit_slice(places))
     }
 
     /// The place's last child must have been waited for. It is killed if we end first, and our memory outlasts us.
-    pub fn start(&mut self, place: usize, to: BorrowedFd, notice: [u8; 40]) -> Option<Pid> {
-        extern "C" fn write(job: *mut libc::c_void) -> i32 {
+    /// Its `work` may use no thread's own variables, since it shares ours.
+    pub fn start(
+        &mut self,
+        place: usize,
+        to: BorrowedFd,
+        (work, orders): (fn(BorrowedFd, T), T),
+    ) -> Option<Pid> {
+        extern "C" fn write<T>(job: *mut libc::c_void) -> i32 {
             // SAFETY: `start` has written it, and nobody writes it again while this runs.
-            let (parent, to, notice) = unsafe { job.cast::<Job>().read() };
+            let (parent, to, work, orders) = unsafe { job.cast::<Job<T>>().read() };
             let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
             if getppid() == Some(parent) {
                 // SAFETY: it is only passed to the kernel.
-                _ = rustix::io::write(unsafe { BorrowedFd::borrow_raw(to) }, &notice);
+                work(unsafe { BorrowedFd::borrow_raw(to) }, orders);
             }
             0
         }
@@ -203,8 +211,8 @@ impl Writers {
         // SAFETY: the stack grows down from the job, and the child has both for itself.
         let child = unsafe {
             let job = &raw mut (*writer).job;
-            job.write((getpid(), to.as_raw_fd(), notice));
-            libc::clone(write, job.cast(), flags | libc::SIGCHLD, job.cast())
+            job.write((getpid(), to.as_raw_fd(), work, orders));
+            libc::clone(write::<T>, job.cast(), flags | libc::SIGCHLD, job.cast())
         };
         Pid::from_raw(child.max(0))
     }

@@ -38,8 +38,12 @@ use crate::{Device, Kernel, LastStores, Notice, sys};
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const SWEEP_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
-/// After this the abort comes, and no word of the last stores is left.
-const WRITE_BACKS_TAKE: Duration = Duration::from_secs(2);
+/// Once the drops have been stuck for so long the abort comes, and no word of the last stores is left.
+const STUCK_MAX: Duration = Duration::from_secs(10);
+/// An old kernel has waits that only the abort ends.
+const STUCK_MAX_IF_OLD: Duration = Duration::from_secs(2);
+/// Of a look that takes longer, the rest was our own wait for a processor.
+const LOOK_TAKES_MAX: Duration = Duration::from_millis(5);
 
 /// Fails if we have no way to abort the connection.
 pub(crate) fn start(
@@ -76,12 +80,13 @@ pub(crate) fn start(
         read_gate::shut([group, second]);
         let word = if has_ended(connection) { None } else { stores.begin_word() };
         let mut files = table.files().peekable();
-        let mut queue = Requests { connection, buffer: &mut request, stores };
+        let mut queue = Requests { connection, buffer: &mut request, stores, write_backs: 0 };
         let advance = |queue: &mut Requests, drops: &mut Drops, files: &mut Peekable<_>| {
             queue.refuse_one();
-            drops.look();
-            while files.next_if(|file| drops.begin(connection, *file, 0)).is_some() {}
-            drops.are_running()
+            while files.next_if(|&(node, cached)| drops.begin(node, cached)).is_some() {}
+            drops.advance(connection);
+            // The tasks may have emptied their queues since.
+            drops.are_running() || files.peek().is_some() && !drops.are_queued()
         };
         while !aborts_first && !has_ended(connection) && advance(&mut queue, &mut drops, &mut files)
         {
@@ -98,7 +103,7 @@ pub(crate) fn start(
                 true => queue.see_last_write_backs(&mut drops, is_old.then_some((table, mount))),
             });
         }
-        let is_too_soon = files.peek().is_some() || has_ended(connection);
+        let is_too_soon = files.peek().is_some() || drops.are_queued() || has_ended(connection);
         _ = rustix::io::write(switch, b"1");
         read_gate::fail_all_reads([group, second, files_group], most_waiting);
         table.dues.send_due(connection, u64::MAX);
@@ -136,6 +141,7 @@ struct Requests<'a> {
     connection: BorrowedFd<'a>,
     buffer: &'a mut [u8],
     stores: LastStores,
+    write_backs: u64,
 }
 
 impl Requests<'_> {
@@ -149,7 +155,7 @@ impl Requests<'_> {
         let read = rustix::io::read(self.connection, &mut *self.buffer);
         match read {
             Ok(len) => {
-                self.stores.note(&self.buffer[..len]);
+                self.write_backs += u64::from(self.stores.note(&self.buffer[..len]));
                 let refusal = Kernel::refusal_of(self.buffer, Errno::NOTCONN);
                 _ = rustix::io::write(self.connection, &refusal);
             }
@@ -169,29 +175,38 @@ impl Requests<'_> {
         drops: &mut Drops,
         old: Option<(Table, Pid)>,
     ) -> Result<(), &'static str> {
-        let (connection, began) = (self.connection, Instant::now());
-        let check = || match began.elapsed() < WRITE_BACKS_TAKE {
-            _ if has_ended(connection) => Err("the connection was aborted first"),
-            true => Ok(()),
-            false => Err("the pages were not dropped in time"),
+        let (connection, limit) = (self.connection, old.map_or(STUCK_MAX, |_| STUCK_MAX_IF_OLD));
+        let (mut stuck, mut last) = (Duration::ZERO, (Instant::now(), self.write_backs));
+        // However slow we or the drops are, they are not stuck while they run or bring write-backs.
+        let mut check = |this: &Self, drops: &Drops| {
+            let (looked, write_backs) =
+                std::mem::replace(&mut last, (Instant::now(), this.write_backs));
+            if !drops.are_running() && write_backs == this.write_backs {
+                stuck += looked.elapsed().min(LOOK_TAKES_MAX);
+            }
+            match stuck < limit {
+                _ if has_ended(connection) => Err("the connection was aborted first"),
+                true => Ok(()),
+                false => Err("a drop of pages was stuck"),
+            }
         };
         while !drops.have_ended() || old.is_some_and(|(_, mount)| getppid() == Some(mount)) {
             // A thread of the mount may be waiting, in a notice, for a request that only it could answer.
             if self.refuse_one() {
                 _ = rustix::io::write(connection, &Kernel::notice_to_resend());
             }
-            drops.look();
-            check()?;
+            drops.advance(connection);
+            check(self, drops)?;
         }
         let mut files = old.into_iter().flat_map(|(table, _)| table.files()).peekable();
         while files.peek().is_some() || !drops.have_ended() {
-            while files.next_if(|file| drops.begin_passing_lock(connection, *file)).is_some() {}
+            while files.next_if(|(node, _)| drops.begin_passing_lock(*node)).is_some() {}
             self.refuse_one();
-            drops.look();
-            check()?;
+            drops.advance(connection);
+            check(self, drops)?;
         }
         while !self.refuse_one_at_once() {
-            check()?;
+            check(self, drops)?;
         }
         match drops.is_any_cut_short {
             true => Err("a drop of pages was killed"),

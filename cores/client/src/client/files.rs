@@ -97,6 +97,17 @@ impl Core {
         self.files.cover(&mut self.session, id)
     }
 
+    /// Asks for the file's hold to be [tethered](baton_protocol::Op::Tether). It fails if there is none.
+    pub fn tether(&mut self, ticket: Ticket, id: Id) {
+        self.files.tether(&mut self.session, id, ticket);
+    }
+
+    /// Until when no other client's change of the file returns before the upper cache has caught up with it,
+    /// however silent this client is.
+    pub fn tethered_until(&self, id: Id) -> Option<Tick> {
+        self.files.tethered_until(&self.session, id)
+    }
+
     /// Whether a file that this client writes is open in another.
     pub fn is_watched(&self, id: Id) -> bool {
         self.files.is_watched(id)

@@ -142,6 +142,11 @@ impl Core {
             self.files.flush_refused(session, flush.id, asked, *refusal);
         }
 
+        if let (Op::Tether { id, token }, Ok(Outcome::Held { .. })) = (&pending.op, &reply.outcome)
+        {
+            self.files.tethered(*id, *token);
+        }
+
         let confirmed = reply
             .outcome
             .as_ref()

@@ -12,17 +12,45 @@
 use std::ops::Range;
 
 use baton_protocol::message::ToShard;
-use baton_protocol::{Release, Tick, shorten_for_drift};
+use baton_protocol::{Error as Refusal, Id, Op, Release, Tick, Token, shorten_for_drift};
 
+use super::Files;
 use super::file::{Change, File};
 use super::state::watch::{Warning, Watchers};
+use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Effect, LinkId, Ticket};
 
 /// Every kernel's pages are a multiple of this.
 const PAGE: u64 = 4096;
 
+impl Files {
+    /// See [`Core::tether`](crate::Core::tether).
+    pub fn tether(&self, session: &mut Session, id: Id, ticket: Ticket) {
+        let file = self.files.get(&id).filter(|it| it.keeps_its_hold());
+        match file.and_then(|it| it.hold.as_ref()) {
+            Some(hold) => session.ask(Op::Tether { id, token: hold.token }, Purpose::Call(ticket)),
+            None => session.turn.done(ticket, Err(Refusal::Raced.into())),
+        }
+    }
+
+    pub fn tethered(&mut self, id: Id, token: Token) {
+        self.files.entry(id).and_modify(|file| file.watch.tether = Some(token));
+    }
+
+    /// See [`Core::tethered_until`](crate::Core::tethered_until).
+    pub fn tethered_until(&self, session: &Session, id: Id) -> Option<Tick> {
+        let hold = self.files.get(&id).filter(|it| it.is_tethered())?.hold.as_ref()?;
+        Some(hold.confirmed + shorten_for_drift(session.config.leases.write))
+    }
+}
+
 impl File {
+    /// Such a hold is kept until the file is closed.
+    pub fn is_tethered(&self) -> bool {
+        self.keeps_its_hold() && self.hold.as_ref().map(|it| it.token) == self.watch.tether
+    }
+
     /// A mapping asks nothing before it fails beyond its kernel's last page. So other kernels must be told of
     /// a write that begins a new one, and no size that they are told may ever be lost.
     pub fn must_show_watchers(&self, size: u64, end: u64) -> bool {

@@ -21,7 +21,7 @@ use crate::sessions::{RecordShares, RequestLimits, Sessions};
 use crate::state::{Edit, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
-use crate::writers::{Callbacks, Evictions, Liveness, LockQueues, Seekers, Warnings};
+use crate::writers::{Callbacks, ChangedBytes, Evictions, Liveness, LockQueues, Seekers, Warnings};
 
 /// All that the shard knows of its clients besides what is logged.
 pub struct Clients {
@@ -34,6 +34,7 @@ pub struct Clients {
     pub seekers: Seekers,
     pub callbacks: Callbacks,
     pub warnings: Warnings,
+    pub changed_bytes: ChangedBytes,
     pub locks: LockQueues,
     pub evictions: Evictions,
     pub renames: RenameQueue,
@@ -45,6 +46,7 @@ impl Clients {
         Clients {
             sessions: Sessions::default(),
             warnings: Warnings::default(),
+            changed_bytes: ChangedBytes::default(),
             records: RecordShares::default(),
             limits: RequestLimits::default(),
             caps: Caps::new(timing),
@@ -238,6 +240,7 @@ impl Clients {
     pub fn check_invariants(&self, cx: &Context) {
         let Clients {
             warnings: _,
+            changed_bytes: _,
             seekers: _,
             sessions,
             records: _,

@@ -21,7 +21,7 @@ use crate::writers::{Callbacks, losses, marks};
 /// Large files are freed no further while this many blocks are waiting to be deleted.
 const GARBAGE_MAX: usize = 16 << 10;
 
-/// Ends the session's hold on `id`, if that is still due. An evicted one keeps its locks for their lease.
+/// Ends the session's hold on `id`, if that is still due. An evicted one keeps its locks and its tether for their lease.
 pub fn expire_hold(
     cx: &mut Context,
     cache: &Cache,
@@ -46,9 +46,9 @@ pub fn expire_hold(
             // Should the writer wake, losing this capability stops it buffering and makes it ask.
             draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
         }
-        let keeps_locks =
-            !hold.locks.is_empty() && clients.liveness.is_within_its_lease(cx, id, session);
-        let rest = keeps_locks.then(|| hold.clone().released(Release::Write)).flatten();
+        let lasts =
+            hold.outlasts_eviction() && clients.liveness.is_within_its_lease(cx, id, session);
+        let rest = lasts.then(|| hold.clone().released(Release::Write)).flatten();
         let heard = hold.heard;
         draft.set_hold(id, session, rest);
         marks::record_if_ended(cx, &clients.sessions, &mut draft, (id, session));
@@ -74,7 +74,7 @@ pub fn expire_hold(
         if may_have_written && !id.is_directory() {
             cx.io.report(Event::Abandoned { file: id, next });
         }
-        if !keeps_locks {
+        if !lasts {
             cx.io.report(Event::Expired { session, file: id });
         }
     }

@@ -23,7 +23,8 @@ pub struct Hold {
     pub locks: Vec<Lock>,
     /// Blocks with lower numbers can no longer be committed.
     pub next_block: u64,
-    /// Only a stored hold of release 0.2.0 has any, and nothing reads them.
+    /// On a directory, only a stored hold of release 0.2.0 has any, and nothing reads them. On a file they say that
+    /// the hold [is tethered](Hold::is_tethered). Every release stores and moves them unchanged.
     pub used_inos: Vec<u8>,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
@@ -116,6 +117,20 @@ impl Hold {
     /// Its grant, unless that has [lapsed](Grant::LAPSED).
     pub fn usable_grant(&self) -> Option<Grant> {
         self.grant.filter(|it| *it != Grant::LAPSED)
+    }
+
+    /// See [`Op::Tether`](baton_protocol::Op::Tether). It means nothing for a directory.
+    pub fn is_tethered(&self) -> bool {
+        !self.used_inos.is_empty()
+    }
+
+    pub fn tether(&mut self) {
+        self.used_inos = vec![1];
+    }
+
+    /// Whether others count on it for its whole lease, even if its holder is evicted.
+    pub fn outlasts_eviction(&self) -> bool {
+        !self.locks.is_empty() || self.is_tethered()
     }
 
     pub fn buffers(&self) -> bool {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use baton_protocol::message::ToClient;
 use baton_protocol::permission::Principal;
@@ -349,7 +350,7 @@ impl Callbacks {
     }
 
     /// `Ok` once each other holder has answered a `CatchUp` that was sent after this request
-    /// arrived, or is silent. A holder that talks and never answers is given one read lease.
+    /// arrived, or [may be passed](Callbacks::may_pass).
     pub fn catch_up(
         &mut self,
         cx: &mut Context,
@@ -363,7 +364,9 @@ impl Callbacks {
         let left_out = asked.map_or(Some(request.session), |(_, it)| it);
         let outcome = if survey.is_some_and(|it| it.satisfies(request)) {
             Ok(())
-        } else if cx.now() - request.since >= cx.timing().read_lease() {
+        } else if cx.now() - request.since >= cx.timing().read_lease()
+            && self.may_pass_the_rest(cx, (writers.0, writers.1), id, request)
+        {
             self.catching_up.extract_if(sessions_of(id), |_, _| true).for_each(drop);
             Ok(())
         } else if asked.is_some()
@@ -381,6 +384,54 @@ impl Callbacks {
             self.unannounced.remove(&id);
         }
         outcome
+    }
+
+    /// Whether a request that has `waited` so long for a watcher's answer may go on without it. This is the only
+    /// place that decides it, and it says so only once the watcher has bound itself to have dropped its pages.
+    ///
+    /// A mount does that for the end of its read lease, or of its hold if that is tethered. One that talks is taken
+    /// to be at work, and its deputy has a write lease to finish for it. Other clients show nothing without asking.
+    pub fn may_pass(
+        &self,
+        cx: &Context,
+        (sessions, liveness): (&Sessions, &Liveness),
+        key @ (id, watcher): (Id, SessionId),
+        waited: Duration,
+    ) -> bool {
+        let (timing, hold) = (cx.timing(), cx.state.own.holds.get(&key));
+        let can_be_heard = hold.is_some()
+            || self.expected_holds.contains_key(&key)
+            || self.asked_of_all.contains_key(&key);
+        let is_a_mount_at_work = !id.is_directory()
+            && can_be_heard
+            && sessions.of(watcher).is_some_and(|it| {
+                it.origin.is_some() && cx.now() - it.heard_at() < timing.writer_silence()
+            });
+        if waited >= timing.write_lease() {
+            true
+        } else if !id.is_directory() && hold.is_some_and(Hold::is_tethered) {
+            false
+        } else {
+            waited >= timing.read_lease() && !is_a_mount_at_work
+                || liveness.is_silent_watcher(cx, sessions, id, watcher)
+        }
+    }
+
+    /// The same for all that have yet to catch up with the request.
+    fn may_pass_the_rest(
+        &self,
+        cx: &Context,
+        writers: (&Sessions, &Liveness),
+        id: Id,
+        request: &Admitted,
+    ) -> bool {
+        let expected = self.expected_holders(id).inspect(|_| cx.budget.charge_turn(1));
+        let holders = cx.state.own.holds.on(id, &cx.budget).map(|(it, _)| it);
+        holders.chain(expected).all(|it| {
+            it == request.session
+                || self.caught_up.get(&(id, it)) >= Some(&request.arrived)
+                || self.may_pass(cx, writers, (id, it), cx.now() - request.since)
+        })
     }
 
     /// Walks over the file's watchers, and asks those that are behind the request.
@@ -403,7 +454,8 @@ impl Callbacks {
         };
         for holder in watchers {
             let key = (id, holder);
-            if liveness.is_silent_watcher(cx, sessions, id, holder) {
+            // Other requests rely on this walk, so it goes by nobody's wait.
+            if self.may_pass(cx, (sessions, liveness), key, Duration::ZERO) {
                 self.catching_up.remove(&key);
                 continue;
             }

@@ -2,6 +2,7 @@
 //! each is still alive, and ending their holds on an operator's word.
 
 mod callbacks;
+mod changed_bytes;
 mod debts;
 mod eviction;
 mod holds;
@@ -13,6 +14,7 @@ mod seekers;
 mod warnings;
 
 pub use self::callbacks::Callbacks;
+pub use self::changed_bytes::ChangedBytes;
 pub use self::eviction::Evictions;
 pub use self::liveness::Liveness;
 pub use self::lock_queue::{LockQueues, conflicts};

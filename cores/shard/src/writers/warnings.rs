@@ -5,6 +5,7 @@
 //! [`Op::Warn`]: baton_protocol::Op::Warn
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use baton_protocol::message::ToClient;
 use baton_protocol::{Error, Id, SessionId, Tick};
@@ -30,7 +31,7 @@ struct Warning {
 pub struct Warnings(BTreeMap<Id, Warning>);
 
 impl Warnings {
-    /// `Ok` once each other watcher has answered or is silent, and after a read lease at most.
+    /// `Ok` once each other watcher has answered, or [may be passed](Callbacks::may_pass).
     /// Refuses with `Error::TooLarge` if they are a crowd.
     pub fn warn(
         &mut self,
@@ -39,9 +40,6 @@ impl Warnings {
         id: Id,
         request: &Admitted,
     ) -> Result<(), Halt> {
-        if cx.now() - request.since >= cx.timing().read_lease() {
-            return Ok(());
-        }
         if self.0.get(&id).is_none_or(|it| it.arrived < request.arrived) {
             let holders = cx.state.own.holds.on(id, &cx.budget).map(|(it, _)| it);
             let others = holders.chain(callbacks.expected_holders(id));
@@ -58,10 +56,14 @@ impl Warnings {
         }
         let warning = self.0.get_mut(&id).expect("it has just been made");
         cx.budget.charge_turn(warning.unanswered.len());
-        warning.unanswered.retain(|it| {
-            callbacks.is_watched_by(cx, id, *it)
-                && !liveness.is_silent_watcher(cx, sessions, id, *it)
-        });
+        let may_pass = |it: &SessionId, waited| {
+            !callbacks.is_watched_by(cx, id, *it)
+                || callbacks.may_pass(cx, (sessions, liveness), (id, *it), waited)
+        };
+        warning.unanswered.retain(|it| !may_pass(it, Duration::ZERO));
+        if warning.unanswered.iter().all(|it| may_pass(it, cx.now() - request.since)) {
+            return Ok(());
+        }
         if warning.sent.is_none_or(|at| cx.now() - at >= cx.timing().callback_resend()) {
             warning.sent = Some(cx.now());
             for watcher in &warning.unanswered {
@@ -70,7 +72,7 @@ impl Warnings {
                 }
             }
         }
-        if warning.unanswered.is_empty() { Ok(()) } else { Err(Wait::Watchers(id).into()) }
+        Err(Wait::Watchers(id).into())
     }
 
     pub fn warned(&mut self, cx: &mut Context, id: Id, watcher: SessionId, nonce: u64) {
@@ -84,7 +86,7 @@ impl Warnings {
 
     pub fn forget_old(&mut self, cx: &Context) {
         self.0.retain(|id, it| {
-            cx.now() - it.began < cx.timing().read_lease() && cx.state.own.buffering(*id).is_some()
+            cx.now() - it.began < cx.timing().write_lease() && cx.state.own.buffering(*id).is_some()
         });
     }
 }

@@ -23,4 +23,5 @@ mod rights;
 mod stage;
 mod stalls;
 mod storage;
+mod tethers;
 mod transactions;

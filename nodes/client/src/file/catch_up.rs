@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 
-use baton_protocol::{Id, Name, Op, Tick};
+use baton_protocol::{ByteRanges, Id, Name, Op, Outcome, Tick};
 use futures::future::{OptionFuture, join, select};
 
 use crate::{Client, Error, File, Result};
@@ -18,8 +18,27 @@ impl Client {
         self.driver().with(|core| core.cover(id))
     }
 
+    /// Takes a hold on the open file, and has it [tethered](Op::Tether). [`Client::tethered_until`] tells the outcome.
+    pub async fn try_to_tether(&self, id: Id) {
+        _ = self.driver().begin(|core, ticket| core.watch(ticket, id)).1.await;
+        _ = self.driver().begin(|core, ticket| core.tether(ticket, id)).1.await;
+    }
+
+    /// See [`Core::tethered_until`](baton_client_core::Core::tethered_until).
+    pub fn tethered_until(&self, id: Id) -> Option<Tick> {
+        self.driver().with(|core| core.tethered_until(id))
+    }
+
+    /// Every byte that may differ between two data versions of the file, if its shard can say.
+    pub async fn changed_between(&self, id: Id, from: u64, to: u64) -> Option<ByteRanges> {
+        match self.driver().ask(Op::Changed { id, from, to }).await.ok()?.outcome {
+            Outcome::Changed(bytes) => Some(bytes),
+            _ => None,
+        }
+    }
+
     /// Returns once every other mount that has the file open has run
-    /// [`UpperCache::catch_up`](crate::UpperCache::catch_up), or has been silent for a read lease.
+    /// [`UpperCache::catch_up`](crate::UpperCache::catch_up), or has had to drop the file's pages without.
     pub async fn let_others_catch_up(&self, id: Id) -> Result<()> {
         self.driver().ask(Op::CatchUp { id }).await.map(drop)
     }

@@ -215,8 +215,7 @@ impl Client {
         }
         let answer = self.driver().ask(op).await?;
         if change.size.is_some() && !self.has_upper_cache() {
-            // As after a write, which does not fail for this either.
-            _ = self.let_others_catch_up(id).await;
+            self.let_others_catch_up(id).await.map_err(Error::after_a_change)?;
         }
         // If the change has overtaken kept writes, the answer lacks them.
         let answered = answer.attr(id).filter(|_| !self.driver().with(|core| core.is_dirty(id)));

@@ -41,23 +41,24 @@ impl Files {
         let this = self.clone();
         let catch_up = async move {
             for node in owing.nodes_of(id) {
-                owing.catch_up(node, id).await;
+                if owing.try_to_catch_up(node, id).await.is_err() {
+                    owing.shut_out(node).await;
+                }
             }
         };
-        async move {
-            _ = select(tokio::spawn(catch_up), pin!(this.shut_out_behind_a_truncate(id))).await
-        }
+        async move { _ = select(tokio::spawn(catch_up), pin!(this.shut_out_if_held_up(id))).await }
     }
 
     /// Has every read come to the gate, and every mapping fetch its page, so that the writer can go on buffering.
     /// A write here would take its offset from the old size, and a copy be cut to it, so those catch up instead.
+    /// So does a tethered file, which has too many pages to lose.
     pub async fn heed_warning(self: &Arc<Self>, id: Id) {
         let nodes = self.nodes_of(id);
         let needs_the_size = |node: &NodeId| {
             self.any_of(*node, OpenFile::is_writable)
                 || self.caches.pages(*node, |it| it.is_costly_unverified())
         };
-        if nodes.iter().any(needs_the_size) {
+        if nodes.iter().any(needs_the_size) || self.tethered_until(id).is_some() {
             return self.catch_up_all_nodes(id).await;
         }
         for &node in &nodes {
@@ -69,15 +70,16 @@ impl Files {
             let look = |it: &mut Pages| (it.has_fetches(), !it.is_empty() || it.has_transfers());
             match self.caches.pages(node, look) {
                 (true, _) => self.caches.drop_around_fetches(node, ALL_PAGES).await,
-                (false, true) => self.caches.drop_pages(node, None).await,
+                (false, true) => self.caches.drop_past_fetches(node).await,
                 (false, false) => {}
             }
         }
     }
 
-    /// A catch-up may be waiting for a truncate of ours, and that for the mount which waits for the catch-up.
-    /// Returns only if there is such a truncate, and the kernel has to ask us before it shows anything.
-    async fn shut_out_behind_a_truncate(&self, id: Id) {
+    /// A catch-up may be waiting for the mount that waits for it, above all by way of a truncate of ours. Returns only
+    /// if there is such a truncate or it has taken long, and the kernel has to ask us before it shows anything.
+    async fn shut_out_if_held_up(&self, id: Id) {
+        let late = now() + self.read_lease * 3 / 4;
         // One that has had its answer still waits for the pages of fetches.
         let is_truncating = |node| {
             self.caches.pages(node, |it| {
@@ -85,30 +87,49 @@ impl Files {
             })
         };
         sleep(LOCK_PATIENCE).await;
-        while !self.nodes_of(id).into_iter().any(is_truncating) {
+        while now() < late && !self.nodes_of(id).into_iter().any(is_truncating) {
             sleep(LOCK_PATIENCE).await;
         }
         for node in self.nodes_of(id) {
-            self.caches.pages(node, |pages| pages.start(Busy::Lag));
-            self.fall_behind(node);
-            self.caches.pages(node, |pages| pages.end_lag(now()));
-            self.caches.overtake_fetches(node, &ALL_PAGES);
-            self.caches.drop_around_fetches(node, ALL_PAGES).await;
+            self.shut_out(node).await;
+        }
+    }
+
+    /// Stands in for a catch-up: every read comes to the gate, and every mapping fetches its page.
+    async fn shut_out(&self, node: NodeId) {
+        self.caches.pages(node, |pages| pages.start(Busy::Lag));
+        self.fall_behind(node);
+        self.caches.pages(node, |pages| pages.end_lag(now()));
+        self.caches.overtake_fetches(node, &ALL_PAGES);
+        // No other mount has changed the file since its pages were lent, and they may have to wait for the store.
+        let is_lent = |id| self.borrows_pages(node) && self.client.lent_until(id).is_some();
+        match self.caches.id(node).is_ok_and(is_lent) {
+            true => self.revocations.revoke(node).await,
+            false => self.caches.drop_around_fetches(node, ALL_PAGES).await,
         }
     }
 
     pub async fn catch_up(&self, node: NodeId, id: Id) {
+        _ = self.try_to_catch_up(node, id).await;
+    }
+
+    async fn try_to_catch_up(&self, node: NodeId, id: Id) -> Result<()> {
         let mut shown = pin!(self.show_latest(node, id, false));
-        // Another mount waits for this only for a read lease.
-        if timeout(self.read_lease / 2, &mut shown).await.is_err() {
-            self.caches.pages(node, |pages| pages.start(Busy::Lag));
-            _ = shown.await;
-            self.caches.pages(node, |pages| pages.end_lag(now()));
-        }
+        // Soon after this, the mount that is waiting may be answered without it.
+        let outcome = match timeout(self.read_lease / 2, &mut shown).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                self.caches.pages(node, |pages| pages.start(Busy::Lag));
+                let outcome = shown.await;
+                self.caches.pages(node, |pages| pages.end_lag(now()));
+                outcome
+            }
+        };
         if self.any_of(node, OpenFile::is_writable) {
             // Otherwise a write that begins after this, at the old size, could be an append.
             self.caches.rule_out_old_sizes(node, CORRECTION_PATIENCE).await;
         }
+        outcome
     }
 
     /// The time from which a catch-up counts. Asking for the cover notes a gap that has just ended.

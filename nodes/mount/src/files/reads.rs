@@ -73,6 +73,7 @@ impl Files {
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone(), thread), false);
         let keep_originals = self.mappings.begin_fetch(node, asked.clone()).await;
+        self.deadlines.tethers.until_there_is_room().await;
         self.rest_during_a_pause(node).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
@@ -113,6 +114,7 @@ impl Files {
                 && fetching.settle(*turn, began_at, end)
             {
                 keep_originals(&pieces);
+                self.caches.pages(node, |pages| pages.fetched(asked.clone()));
                 self.set_deadline(open);
                 return Ok(pieces);
             }

@@ -4,12 +4,13 @@ use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use baton_fuse::were_stores_saved;
-use baton_protocol::{Id, Ino, MarkReport, Tick};
+use baton_protocol::{Id, Ino, MarkReport, SessionId, Tick};
+use parking_lot::Mutex;
 
 use super::Files;
 
-/// A watchdog ends its work within about two seconds, unless it is frozen.
-const WATCHDOG_PATIENCE: Duration = Duration::from_secs(3);
+/// A watchdog may have tens of GiB to drop on a busy machine. One that takes longer is asked again by later calls.
+const WATCHDOG_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 impl Files {
@@ -34,10 +35,19 @@ impl Files {
 
 /// See [`UpperCache::knows_stores_saved`](baton_client::UpperCache::knows_stores_saved).
 pub async fn knows_stores_saved(MarkReport { id, session, mark, .. }: MarkReport) -> bool {
+    /// Since when the last watchdog has been asked, so that all calls and files share one wait for it.
+    static ASKED: Mutex<Option<(SessionId, Instant)>> = Mutex::new(None);
+    let asked_for = || {
+        let mut asked = ASKED.lock();
+        asked.take_if(|(of, _)| *of != session);
+        asked.get_or_insert((session, Instant::now())).1.elapsed()
+    };
     let began = Instant::now();
     loop {
         match were_stores_saved(session, Ino(id.serial()), Tick(mark.since)) {
-            None if began.elapsed() < WATCHDOG_PATIENCE => tokio::time::sleep(LOOK_EVERY).await,
+            None if asked_for().max(began.elapsed()) < WATCHDOG_PATIENCE => {
+                tokio::time::sleep(LOOK_EVERY).await
+            }
             known => return known == Some(true),
         }
     }

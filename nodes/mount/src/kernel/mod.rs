@@ -28,7 +28,6 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OnceCell};
-use tokio::time::timeout;
 
 pub use self::fetches::{Fetching, drop_around};
 use self::pages::Try;
@@ -54,7 +53,8 @@ pub static REQUESTS: Activity = Activity::none();
 
 pub struct Caches {
     this: Weak<Caches>,
-
+    client: Client,
+    read_lease: Duration,
     inodes_max: usize,
     pub device: Device,
     pub kernel: Kernel,
@@ -73,9 +73,17 @@ pub struct Caches {
 }
 
 impl Caches {
-    pub fn new(session: &Session, root: Id, inodes_max: usize) -> Arc<Caches> {
+    pub fn new(
+        session: &Session,
+        client: Client,
+        root: Id,
+        inodes_max: usize,
+        read_lease: Duration,
+    ) -> Arc<Caches> {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
+            client,
+            read_lease,
             inodes_max,
             device: session.inode_probe.device,
             kernel: session.kernel.clone(),
@@ -142,13 +150,8 @@ impl Caches {
     /// Returns once the kernel will no longer use what is recalled.
     pub async fn recall(self: &Arc<Self>, mut recall: Recall) {
         let (began, pages) = (now(), std::mem::take(&mut recall.pages));
-        let pages = stream::iter(pages).for_each_concurrent(RECALLED_AT_ONCE, |node| async move {
-            let mut dropped = std::pin::pin!(self.drop_pages(node, None));
-            // If we give up on locked pages, `read` stays exact; only mappings can lag.
-            while timeout(LOCK_PATIENCE, &mut dropped).await.is_err()
-                && self.pages(node, |pages| !pages.has_transfers())
-            {}
-        });
+        let pages = stream::iter(pages)
+            .for_each_concurrent(RECALLED_AT_ONCE, |node| self.drop_past_fetches(node));
         duties::end_timeouts(&**self, &recall).await;
         duties::recall(&**self, &recall);
         pages.boxed().await;
@@ -163,7 +166,7 @@ impl Caches {
     }
 
     /// Looks after what no revocation announces. Never returns.
-    pub async fn sweep(self: Arc<Self>, client: Client) {
+    pub async fn sweep(self: Arc<Self>) {
         let mut pruning = None;
         loop {
             let (mut asleep_at, _) = (now(), REQUESTS.take_first());
@@ -182,7 +185,7 @@ impl Caches {
             }
             let unverified = self.ledger().sweep(woken_at);
             for file in unverified {
-                tokio::spawn(self.clone().check_pages(client.clone(), file, patience));
+                tokio::spawn(self.clone().check_pages(file, patience));
             }
             // We find out early that answers have been taken in, so that a reader seldom has to.
             let unsettled = self.ledger().unsettled_sizes();

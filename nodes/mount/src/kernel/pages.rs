@@ -5,11 +5,11 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use baton_client::{Attr, Client, Leased, Stale};
+use baton_client::{Attr, Leased, Stale};
 use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice, apart, this_thread};
 use baton_kernel_cache::{Busy, Pages, Transit, Turn};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Inode};
+use baton_protocol::{Id, Inode, LARGE_FILE};
 use futures::FutureExt;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -74,10 +74,39 @@ impl Caches {
         pool.run(notify).await
     }
 
-    /// `version`, if given, is a data version that was current before this call.
+    /// `version`, if given, is a data version that was current before this call. Pages that are known to be
+    /// the same in that version may then stay.
     pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
+        if let Some(to) = version
+            && let dropping = self.pages(node, |pages| pages.start_drop())
+            && let Some(changed) = self.changed_up_to(node, to).await
+        {
+            self.drop_from(Pool::Pages, node, changed).await;
+            return self.pages(node, |pages| pages.end_drop_of_changes(dropping, version));
+        }
         self.notify_from(Pool::Pages, node, move |it| it.send_drops(node, vec![ALL_PAGES], version))
             .await
+    }
+
+    /// Where the pages may differ from this data version, if that is worth asking and is soon known.
+    pub async fn changed_up_to(&self, node: NodeId, version: u64) -> Option<Vec<Range<u64>>> {
+        let if_large =
+            |it: &mut Pages| it.oldest_version().filter(|_| it.cached_bytes() >= LARGE_FILE);
+        let (oldest, id) = (self.pages(node, if_large)?, self.id(node).ok()?);
+        let changed = Box::pin(self.client.changed_between(id, oldest, version));
+        Some(timeout(self.read_lease / 8, changed).await.ok()??.iter().collect())
+    }
+
+    /// Returns once no page can be shown that has been read before this call. A drop stops at the first
+    /// page that a waiting fetch has locked, so such fetches read again, and another drop goes around them.
+    pub async fn drop_past_fetches(self: &Arc<Self>, node: NodeId) {
+        let mut dropped = pin!(self.drop_pages(node, None));
+        while timeout(LOCK_PATIENCE, &mut dropped).await.is_err() {
+            if self.pages(node, |pages| pages.has_fetches()) {
+                self.overtake_fetches(node, &ALL_PAGES);
+                return self.drop_any_around_fetches(Pool::Own, node).await;
+            }
+        }
     }
 
     fn send_drops(&self, node: NodeId, ranges: Vec<Range<u64>>, version: Option<u64>) {
@@ -265,14 +294,11 @@ impl Caches {
 
     /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless we hear
     /// that they are current. Without a lease that holds only until the next sweep.
-    pub(super) async fn check_pages(
-        self: Arc<Self>,
-        client: Client,
-        (node, id): (NodeId, Id),
-        patience: Duration,
-    ) {
+    pub(super) async fn check_pages(self: Arc<Self>, (node, id): (NodeId, Id), patience: Duration) {
         let Some(context) = self.ledger().begin(node, 0, now()) else { return };
-        let attr = timeout(patience, Box::pin(client.getattr_for_reading(id))).await;
+        // The writers of a tethered file wait for us, and its deputy sees to the end of its cover.
+        let patience = self.client.tethered_until(id).map_or(patience, |_| self.read_lease);
+        let attr = timeout(patience, Box::pin(self.client.getattr_for_reading(id))).await;
         let attr = attr.ok().and_then(|attr| attr.ok());
         let are_current = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();

@@ -58,6 +58,7 @@ impl UpperCache for KernelCache {
             let mut recall = it.caches.ledger().revoke(stale, now());
             let mappings = it.files.revoke_mappings(&mut recall);
             async move {
+                it.files.spare_the_tethered(&mut recall);
                 futures::join!(it.caches.recall(recall), mappings);
                 it.outwait_an_abort().await
             }
@@ -95,7 +96,8 @@ impl UpperCache for KernelCache {
         self.begin(|it| async move {
             if it.caches.ledger().node(id).is_some() {
                 let files = it.files.catch_up_all_nodes(id);
-                it.locks.finish_releases(id).await;
+                // The asker would only be told of a lock that is still there.
+                _ = tokio::time::timeout(it.leases.read, it.locks.finish_releases(id)).await;
                 tokio::join!(it.names.catch_up(id, it.leases.read), files);
             }
         })

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use baton_protocol::{ShardId, Tick};
+use baton_protocol::{ShardId, Tick, Token};
 
 use crate::session::Session;
 use crate::{LinkId, Ticket};
@@ -20,6 +20,8 @@ pub(crate) struct Watch {
     pub covered_until: Tick,
     /// See [`Core::cover`](crate::Core::cover). It outlasts a link, since the shard waits out our lease.
     pub cover: Range<Tick>,
+    /// The last hold that a shard has [tethered](baton_protocol::Op::Tether).
+    pub tether: Option<Token>,
 }
 
 /// Whether other clients have the file open, as far as its writer has heard.
@@ -66,6 +68,7 @@ impl Watch {
             said: None,
             covered_until,
             cover,
+            tether: None,
         }
     }
 

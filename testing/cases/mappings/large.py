@@ -1,0 +1,142 @@
+"""No change returns while another mount's mapping can show the old bytes, however long its pages take to drop.
+
+A drop that is held up stands in for one of tens of GiB, and a short read lease makes a small mapping count as large.
+"""
+import contextlib, ctypes, mmap, os, signal, threading, time
+from harness import background, case, libc
+from helpers.commands import must
+from helpers.constants import PAGE
+from helpers.files import cached_pages
+from helpers.links import frozen
+from helpers.mounts import with_late_notices
+from helpers.processes import wait_until
+from helpers.side_processes import side_process
+
+PROMISE = "D40"
+LEASES = ("--read-lease", "1s", "--write-lease", "24s")
+LARGE = 576 << 20
+PUNCH_HOLE, SEIZE, INTERRUPT = 3, 0x4206, 0x4207
+
+
+def mapped_on_b(c, size):
+    """Returns A's descriptor of a sparse file that ends with an `o`, and B's mapping, all of which has been read."""
+    os.mkdir(c.a + "/shot")
+    fd = os.open(c.a + "/shot/cache", os.O_WRONLY | os.O_CREAT)
+    os.pwrite(fd, b"o", size - 1), os.fsync(fd), os.close(fd)
+    assert wait_until(lambda: "write" not in must(c, "caps", "/shot/cache"))
+    # It keeps no descriptor, which a command that we start would have to close on the frozen mount.
+    with open(c.b + "/shot/cache", "rb") as file:
+        libc.mmap.restype = ctypes.c_void_p
+        address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    pages = (ctypes.c_char * size).from_address(address)
+    assert pages[::PAGE].count(0) == size // PAGE and pages[-1] == b"o"
+    return os.open(c.a + "/shot/cache", os.O_WRONLY), pages
+
+
+def has_its_last_page(pages):
+    return cached_pages(memoryview(pages)[-PAGE:])
+
+
+def write(fd, at):
+    os.pwrite(fd, b"n", at)
+
+
+def write_and_sync(fd, at):
+    write(fd, at), os.fsync(fd)
+
+
+def punch(fd, at):
+    assert libc.fallocate(fd, PUNCH_HOLE, ctypes.c_long(at), ctypes.c_long(1)) == 0
+
+
+def truncate(fd, at):
+    os.ftruncate(fd, at)
+
+
+@contextlib.contextmanager
+def slow_helpers(c, seconds):
+    """For so long, B's deputy and watchdog get no processor."""
+    helpers, are_held = [side_process(c, "mount-1", it) for it in ("fuse-deputy", "fuse-watchdog")], threading.Event()
+
+    def hold():
+        # They go on when this thread ends.
+        assert all(libc.ptrace(order, it, None, None) == 0 for it in helpers for order in (SEIZE, INTERRUPT))
+        are_held.set(), time.sleep(seconds)
+
+    holder = background(hold)
+    assert are_held.wait(30)
+    yield
+    holder.join()
+
+
+def overtakes_a_slow_drop(c, change):
+    fd, pages = mapped_on_b(c, PAGE)
+    with slow_helpers(c, 6):
+        if with_late_notices(c, 6, lambda: (change(fd, PAGE - 1), pages[-1])[1] == b"o", mount="mount-1"):
+            return f"a healthy mount's mapping showed the old byte after a {change.__name__} had returned"
+
+
+@case(*LEASES, bug="W3501")
+def sync_overtakes_a_slow_drop(c):
+    return overtakes_a_slow_drop(c, write_and_sync)
+
+
+@case(*LEASES, bug="W3501")
+def buffered_write_overtakes_a_slow_drop(c):
+    return overtakes_a_slow_drop(c, write)
+
+
+@case(*LEASES, bug="W3501")
+def punch_overtakes_a_slow_drop(c):
+    return overtakes_a_slow_drop(c, punch)
+
+
+@case(*LEASES, bug="W3501")
+def truncate_overtakes_a_slow_drop(c):
+    return overtakes_a_slow_drop(c, truncate)
+
+
+@case(*LEASES, bug="W3501", busy=True)
+def change_of_one_byte_drops_all_of_a_large_mapping(c):
+    """A lease that lapses drops them too, so there are several tries."""
+    fd, pages = mapped_on_b(c, LARGE)
+    for byte in b"0123456789":
+        pages[::PAGE]
+        os.pwrite(fd, bytes([byte]), LARGE - 1), os.fsync(fd)
+        is_kept = cached_pages(pages) > LARGE // PAGE // 2
+        if pages[-1] != bytes([byte]):
+            return "a large mapping showed the old byte after a sync had returned"
+        if is_kept:
+            return None
+    return "each change of one byte has dropped most pages of a large mapping"
+
+
+def overtakes_a_silent_mount(c, fault, meanwhile=lambda: None):
+    fd, pages = mapped_on_b(c, LARGE)
+    with slow_helpers(c, 10), fault:
+        meanwhile()
+        write_and_sync(fd, LARGE - 1)
+        if has_its_last_page(pages):
+            return "a silent mount still had a large mapping's old page when a sync returned"
+
+
+@case(*LEASES, bug="W3502")
+def sync_overtakes_a_frozen_mounts_large_mapping(c):
+    return overtakes_a_silent_mount(c, frozen(c, "mount-1"))
+
+
+@case(*LEASES, bug="W3502")
+def sync_overtakes_a_killed_mounts_large_mapping(c):
+    return overtakes_a_silent_mount(c, contextlib.nullcontext(), lambda: c.signal("mount-1", signal.SIGKILL))
+
+
+@case(*LEASES, bug="W3502")
+def sync_overtakes_a_large_mapping_after_a_move(c):
+    must(c, "balancer", "off")
+    return overtakes_a_silent_mount(c, frozen(c, "mount-1"), lambda: must(c, "move", "/shot", "--to", "server-1"))
+
+
+@case(*LEASES, bug="W3502")
+def sync_overtakes_a_large_mapping_after_a_takeover(c):
+    must(c, "balancer", "off")
+    return overtakes_a_silent_mount(c, frozen(c, "mount-1"), lambda: c.signal("server-0", signal.SIGKILL))
