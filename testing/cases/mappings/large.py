@@ -2,20 +2,20 @@
 
 A drop that is held up stands in for one of tens of GiB, and a short read lease makes a small mapping count as large.
 """
-import contextlib, ctypes, mmap, os, signal, threading, time
-from harness import background, case, libc
+import contextlib, ctypes, mmap, os, signal
+from harness import case, libc
 from helpers.commands import must
 from helpers.constants import PAGE
 from helpers.files import cached_pages
 from helpers.links import frozen
 from helpers.mounts import with_late_notices
 from helpers.processes import wait_until
-from helpers.side_processes import side_process
+from helpers.side_processes import side_process, slowed
 
 PROMISE = "D40"
 LEASES = ("--read-lease", "1s", "--write-lease", "24s")
 LARGE = 576 << 20
-PUNCH_HOLE, SEIZE, INTERRUPT = 3, 0x4206, 0x4207
+PUNCH_HOLE = 3
 
 
 def mapped_on_b(c, size):
@@ -56,17 +56,9 @@ def truncate(fd, at):
 @contextlib.contextmanager
 def slow_helpers(c, seconds):
     """For so long, B's deputy and watchdog get no processor."""
-    helpers, are_held = [side_process(c, "mount-1", it) for it in ("fuse-deputy", "fuse-watchdog")], threading.Event()
-
-    def hold():
-        # They go on when this thread ends.
-        assert all(libc.ptrace(order, it, None, None) == 0 for it in helpers for order in (SEIZE, INTERRUPT))
-        are_held.set(), time.sleep(seconds)
-
-    holder = background(hold)
-    assert are_held.wait(30)
-    yield
-    holder.join()
+    deputy, watchdog = (slowed(side_process(c, "mount-1", it), seconds, pause=seconds) for it in ("fuse-deputy", "fuse-watchdog"))
+    with deputy, watchdog:
+        yield
 
 
 def overtakes_a_slow_drop(c, change):

@@ -1,10 +1,10 @@
 """A mount's crash leaves a file usable on its machine if nothing of that file was unstored."""
-import contextlib, os, signal, time
+import os, signal
 from harness import case, error_of, get, put, run, sql
 from helpers.commands import must
 from helpers.locks import Worker, kill_and_mount_again
 from helpers.processes import is_stopped, wait_until
-from helpers.side_processes import side_process
+from helpers.side_processes import side_process, slowed
 
 PROMISE = "D25"
 SHORT_LEASE = ("--servers", "1", "--write-lease", "6s")
@@ -114,16 +114,12 @@ def so_it_is_if_the_write_back_was_waiting_in_the_mount(c):
 
 @case(*SHORT_LEASE, bug="W1302")
 def so_it_is_if_the_watchdog_is_slow(c):
-    """It stands still again and again, while it has thousands of write-backs to count."""
+    """Each of its system calls takes a tenth of a second, and it has some write-backs to count."""
     def die(artist):
-        put(c.a + "/scratch", bytes(64 << 20))
-        artist.does(f"scratch = mmap.mmap(os.open({c.a + '/scratch'!r}, os.O_RDWR), 0); scratch[::4096] = b'x' * (16 << 10)")
-        watchdog = side_process(c, "mount-0", "fuse-watchdog")
-        c.signal("mount-0", signal.SIGKILL)
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            assert wait_until(lambda: get(f"/proc/{watchdog}/task/{watchdog}/children"))
-            for _ in range(3):
-                time.sleep(0.01), os.kill(watchdog, signal.SIGSTOP), time.sleep(2.2), os.kill(watchdog, signal.SIGCONT)
+        put(c.a + "/scratch", bytes(32 << 12))
+        artist.does(f"scratch = mmap.mmap(os.open({c.a + '/scratch'!r}, os.O_RDWR), 0); scratch[::4096] = b'x' * 32")
+        with slowed(side_process(c, "mount-0", "fuse-watchdog"), 12):
+            c.signal("mount-0", signal.SIGKILL)
         assert wait_until(lambda: error_of(os.statvfs, c.a))
         must(c, "up", c.dir)
 
