@@ -18,6 +18,8 @@ The rule is that **a client ends only when it has all lent pages back, and can l
 | The replacement's whole pause | It waits for every call in hand, and gives up in an outage or on a full store. A stop must do neither. Not built |
 | Fail all new requests | `statfs` would fail, and the next mount would take one that is still saving for dead. Not built |
 
+The same take-back serves [L4368](L4368-stores-of-a-neighbour.md), so the mount no longer has a way to collect all stores while it goes on lending.
+
 ## Cost
 A mapper gets `SIGBUS` when the stop begins, and not when it ends. That is up to a write lease earlier if the mount has an exclusive lock and a neighbour.
 

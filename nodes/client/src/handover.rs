@@ -18,6 +18,11 @@ impl Client {
             || self.driver().look(|_| ()).is_err()
     }
 
+    /// See [`Core::call_in_all_loans`](baton_client_core::Core::call_in_all_loans).
+    pub fn call_in_all_loans(&self) -> bool {
+        self.driver().with(|core| core.call_in_all_loans())
+    }
+
     /// `None` unless the client is at rest, and still in `generation`. It stands still during `offer`, which is also told until when that
     /// can cost no hold. If an heir [wakes](Client::wake), this one must never take another step.
     pub fn bequeath<T>(

@@ -13,27 +13,55 @@ ONE_SERVER = ("--servers", "1")
 MAPPERS, PAGES = 3, 64
 
 
-def ends_under_mappers(c, how):
+def start_mappers(c, mount, round):
     """Each counts through the pages of its file until it gets SIGBUS, and tells of each store that it has made."""
     def count(path, told):
         pages = mmap.mmap(os.open(path, os.O_RDWR), PAGES * PAGE)
         for number in itertools.count(1):
             struct.pack_into("Q", pages, number % PAGES * PAGE, number), struct.pack_into("Q", told, 0, number), time.sleep(0.0002)
 
+    made, pids = {f"/cache-{round}-{it}": mmap.mmap(-1, 8) for it in range(MAPPERS)}, []
+    for name, told in made.items():
+        put(c.b + name, bytes(PAGES * PAGE)), pids.append(child(count, mount + name, told))
+    assert wait_until(lambda: all(struct.unpack("Q", it)[0] > 2 * PAGES for it in made.values()), 90)
+    return made, pids
+
+
+def lost_stores(c, mount, made):
+    for name, told in made.items():
+        saved, last = get(c.b + name), struct.unpack("Q", told)[0]
+        if lost := [it for it in range(last - PAGES + 2, last + 1) if struct.unpack_from("Q", saved, it % PAGES * PAGE)[0] != it]:
+            return f"{len(lost)} of the last stores into a mapping are lost"
+        if error := error_of(get, mount + name):
+            return f"a file that was mapped now gives {error} on its machine"
+
+
+def ends_under_mappers(c, how):
     for round in range(3):
-        made = {f"/cache-{round}-{it}": mmap.mmap(-1, 8) for it in range(MAPPERS)}
-        for name, told in made.items():
-            put(c.b + name, bytes(PAGES * PAGE)), child(count, c.a + name, told)
-        assert wait_until(lambda: all(struct.unpack("Q", it)[0] > 2 * PAGES for it in made.values()), 90)
+        made, pids = start_mappers(c, c.a, round)
         c.signal("mount-0", how)
         assert end(c, "mount-0")
-        [os.wait() for _ in made], put(c.b + "/texture", FRAME), by_up(c)
-        for name, told in made.items():
-            saved, last = get(c.b + name), struct.unpack("Q", told)[0]
-            if lost := [it for it in range(last - PAGES + 2, last + 1) if struct.unpack_from("Q", saved, it % PAGES * PAGE)[0] != it]:
-                return f"{len(lost)} of the last stores into a mapping are lost"
-            if error := error_of(get, c.a + name):
-                return f"a file that was mapped gives {error} on the next mount"
+        [os.waitpid(it, 0) for it in pids], put(c.b + "/texture", FRAME), by_up(c)
+        if symptom := lost_stores(c, c.a, made):
+            return symptom
+
+
+def mount_of_the_node(c, name, path, *options):
+    process = start(c, name, "mount", servers(c)[0], path, *options)
+    assert wait_until(lambda: c.times_logged(name, "mounted mountpoint="), 90)
+    return process
+
+
+def node_with_two_mounts(c):
+    """It has a /run/baton of its own, which the start of no other mount changes. Returns their paths, and the second's process."""
+    assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run/baton") == 0
+    os.mkdir(first := c.dir + "/mnt/first"), os.mkdir(second := c.dir + "/mnt/second"), mount_of_the_node(c, "first", first)
+    return first, second, mount_of_the_node(c, "second", second)
+
+
+def locked(mount):
+    fcntl.flock(fd := os.open(mount + "/cache.lock", os.O_WRONLY | os.O_CREAT), fcntl.LOCK_EX)
+    return fd
 
 
 @case(*ONE_SERVER, bug="L3402")
@@ -44,6 +72,30 @@ def restart_loses_the_stores_of_running_mappers(c):
 @case(*ONE_SERVER, bug="L3402")
 def stop_loses_the_stores_of_running_mappers(c):
     return ends_under_mappers(c, signal.SIGTERM)
+
+
+@case(*ONE_SERVER, bug="L4368")
+def restart_loses_the_stores_of_a_neighbours_mappers(c):
+    """The mount that restarts has an exclusive lock, so the other one expires."""
+    first, second, node = node_with_two_mounts(c)
+    made, pids = start_mappers(c, first, 0)
+    lock = locked(second)
+    put(first + "/texture", FRAME), node.send_signal(signal.SIGUSR1)
+    assert wait_until(lambda: c.times_logged("first", "expired"), 90)
+    [(os.kill(it, signal.SIGKILL), os.waitpid(it, 0)) for it in pids], error_of(os.close, lock), run("sync", "-f", first)
+    return lost_stores(c, first, made)
+
+
+@case(*ONE_SERVER, "--write-lease", "600s", bug="L4369")
+def second_signal_loses_what_a_stop_is_saving(c):
+    """As `timeout` sends it, to the process and to its group. The server is slow just then."""
+    os.write(os.open(c.a + "/frame", os.O_WRONLY | os.O_CREAT), FRAME), c.signal("server-0", signal.SIGSTOP)
+    for _ in range(3):
+        c.is_running("mount-0") and c.signal("mount-0", signal.SIGTERM), time.sleep(0.3)
+    has_ended = not c.is_running("mount-0")
+    c.signal("server-0", signal.SIGCONT)
+    if has_ended or not end(c, "mount-0") or get(c.b + "/frame") != FRAME:
+        return "a mount that got SIGTERM twice has not saved a write that had returned"
 
 
 @case(*ONE_SERVER, bug="P3401")
@@ -74,28 +126,14 @@ def calls_get_false_errors_while_their_mount_restarts(c):
 
 @case(*ONE_SERVER, "--mounts", "1", bug="P3403", promise="N110")
 def replacement_expires_a_mount_whose_neighbour_was_once_restarted(c):
-    """The node has a /run/baton of its own, since any other mount that starts there would hide the bug."""
-    first, second = c.dir + "/mnt/first", c.dir + "/mnt/second"
-
-    def mount(name, path, *options):
-        process = start(c, name, "mount", servers(c)[0], path, *options)
-        assert wait_until(lambda: c.times_logged(name, "mounted mountpoint="), 90)
-        return process
-
-    def locked():
-        fcntl.flock(fd := os.open(second + "/cache.lock", os.O_WRONLY | os.O_CREAT), fcntl.LOCK_EX)
-        return fd
-
-    assert run("mount", "-t", "tmpfs", "-o", "mode=755", "none", "/run/baton") == 0
-    os.mkdir(first), os.mkdir(second), mount("first", first)
-    node = mount("second", second)
-    os.close(locked()), put(first + "/scene", FRAME), time.sleep(1)
+    first, second, node = node_with_two_mounts(c)
+    os.close(locked(second)), put(first + "/scene", FRAME), time.sleep(1)
     viewer = os.open(second + "/scene", os.O_RDONLY)
-    node.send_signal(signal.SIGUSR1), node.wait(), mount("restarted", second)
-    os.close(locked()), put(first + "/next", FRAME), time.sleep(1), put(first + "/next", FRAME)
-    error_of(os.close, viewer), time.sleep(3), locked()
+    node.send_signal(signal.SIGUSR1), node.wait(), mount_of_the_node(c, "restarted", second)
+    os.close(locked(second)), put(first + "/next", FRAME), time.sleep(1), put(first + "/next", FRAME)
+    error_of(os.close, viewer), time.sleep(3), locked(second)
     os.write(frame := os.open(first + "/frame", os.O_WRONLY | os.O_CREAT), b"first half"), time.sleep(1)
-    mount("heir", first, "--replace"), time.sleep(1)
+    mount_of_the_node(c, "heir", first, "--replace"), time.sleep(1)
     if error := error_of(os.write, frame, b"second half") or error_of(os.fsync, frame):
         return f"after a replacement, a write to a file that was open gives {error}"
 
@@ -190,8 +228,11 @@ def stop_during_a_replacement_leaves_the_mount_running(c):
 @case(*ONE_SERVER, "--write-lease", "6s", bug="W4366", promise="N110")
 def loss_that_is_accepted_during_a_replacement_is_not_listed(c):
     """The answer is too long for its socket, and is read late, as by a `baton losses` that gets no processor."""
-    os.makedirs(f"{c.a}/{(folder := '/'.join(['d' * 250] * 14))}")
-    names = [f"{folder}/{it}" for it in range(100)]
+    # Each link stands for a long path, whose bytes take six each in the answer.
+    far = "/".join(["\x01" * 250] * 14)
+    for depth in range(5):
+        os.makedirs(f"{c.a}/{'link/' * depth}{far}"), os.symlink(far, f"{c.a}/{'link/' * depth}link")
+    names = [f"{'link/' * 5}{it}" for it in range(3)]
     [put(f"{c.a}/{it}", b"") for it in names], lose_appends(c, *names)
     device, question = os.stat(c.a).st_dev, {"below": list(b"/"), "start": None, "acknowledge": True, "of_others": False}
     (command := socket.socket(socket.AF_UNIX)).connect(f"\0baton/losses/{os.major(device)}:{os.minor(device)}")

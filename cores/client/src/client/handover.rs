@@ -13,7 +13,13 @@ impl Core {
 
     /// The same for a client that is about to end. Returns whether all lent pages are back, with their stores.
     pub fn come_to_rest_for_good(&mut self) -> bool {
-        self.files.end_all_loans(&mut self.session)
+        self.session.is_ending = true;
+        self.call_in_all_loans()
+    }
+
+    /// Returns whether all lent pages are back. They stay so only while the client may lend none.
+    pub fn call_in_all_loans(&mut self) -> bool {
+        self.files.call_in_all_loans(&mut self.session)
     }
 
     fn is_settled(&self) -> bool {

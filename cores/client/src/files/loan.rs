@@ -48,12 +48,11 @@ impl Files {
         })
     }
 
-    /// Has every page taken back that can be stored into, and lends none again. Returns whether all are back.
-    pub fn end_all_loans(&mut self, session: &mut Session) -> bool {
-        session.is_ending = true;
+    /// Has every page taken back that can be stored into. Returns whether all are back.
+    pub fn call_in_all_loans(&mut self, session: &mut Session) -> bool {
         let lent =
             Vec::from_iter(self.files.values().filter(|it| it.loan.has_fetched).map(|it| it.id));
-        lent.iter().for_each(|id| self.update(session, *id, |_, _| {}));
+        lent.iter().for_each(|id| self.update(session, *id, |it, _| it.loan.is_called_in = true));
         lent.is_empty()
     }
 
@@ -66,7 +65,7 @@ impl Files {
             file.loan.users -= 1;
             if file.loan.is_returning() && file.loan.users == 0 {
                 (file.loan.stage, file.loan.lapse) = (Stage::None, None);
-                file.loan.has_fetched = false;
+                (file.loan.has_fetched, file.loan.is_called_in) = (false, false);
                 for waiter in std::mem::take(&mut file.loan.after_return) {
                     file.flush_and_wait(session, waiter);
                 }
@@ -126,8 +125,10 @@ impl File {
         let least = session.config.leases.read / LOANS_PER_LEASE;
         if let Stage::Out { since } = self.loan.stage {
             let is_wanted = !may_lend || !self.loan.after_return.is_empty();
-            let is_over = !has_right || session.is_ending && self.loan.has_fetched;
-            if is_over || is_wanted && session.turn.reached(since + least) {
+            if !has_right
+                || self.loan.is_called_in
+                || is_wanted && session.turn.reached(since + least)
+            {
                 self.loan.stage = Stage::Returning;
                 self.loan.users += 1;
                 session.turn.effects.push(Effect::TakePagesBack(self.id));

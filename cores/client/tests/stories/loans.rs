@@ -192,3 +192,20 @@ fn the_merged_pages_of_a_take_back_share_a_commit_though_the_file_is_open_elsewh
         assert!(releases(&story.request(A)));
     }
 }
+
+#[test]
+fn a_client_that_ends_takes_its_pages_back_with_their_stores_and_lends_no_more() {
+    let (mut story, handle) = lent();
+    assert!(!story.act(|core| core.come_to_rest_for_good()) && is_taking_back(&mut story));
+    let (fetch, cover) = (borrow(&mut story, Borrower::Fetch), borrow(&mut story, Borrower::Write));
+    assert_eq!(story.outcome(fetch), Some(Err(baton_client_core::Error::ShutDown)));
+    assert_eq!(story.outcome(cover), Some(Ok(0)));
+    write_back(&mut story, handle, 0);
+    give_back(&mut story);
+    assert!(!story.act(|core| core.come_to_rest_for_good()));
+
+    give_back(&mut story);
+    let fetch = borrow(&mut story, Borrower::Fetch);
+    assert_eq!(story.outcome(fetch), Some(Err(baton_client_core::Error::ShutDown)));
+    assert!(story.act(|core| core.come_to_rest_for_good()));
+}

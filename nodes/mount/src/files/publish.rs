@@ -94,31 +94,21 @@ impl Files {
         }
     }
 
-    /// Has the kernel write back every mapping.
-    pub async fn collect_all_stores(&self) {
-        let mapped = self.mapped_for_writing().into_iter();
-        self.unless_refused(join_all(mapped.map(|node| self.caches.collect_stores(node)))).await
-    }
-
     /// Returns once every store into a mapping is in its file, and no more can be made: the next gets `SIGBUS`.
+    /// Only a full store can make that wait for ever.
     pub async fn end_all_stores(&self) {
-        let have_ended = async {
-            while let (began, false) = (Instant::now(), self.client.come_to_rest_for_good()) {
-                // A look at very many files must leave the client time to work.
-                sleep(LOOK_FOR_REST.max(began.elapsed())).await;
-            }
-        };
-        self.unless_refused(have_ended).await
-    }
-
-    /// Waits for write-backs, unless a full store may make that last for ever.
-    async fn unless_refused(&self, write_backs: impl Future) {
-        let mut write_backs = pin!(write_backs);
-        while timeout(LAST_WRITE_BACK, &mut write_backs).await.is_err() {
+        let mut have_ended = pin!(until_it_holds(|| self.client.come_to_rest_for_good()));
+        while timeout(LAST_WRITE_BACK, &mut have_ended).await.is_err() {
             if self.client.unstored().await.iter().any(|file| file.is_kept) {
                 return;
             }
         }
+    }
+
+    /// The same for a client that is about to expire, and lends no page until then. A call that waits for the
+    /// expiry may be in the way, so the caller must bound this.
+    pub async fn collect_all_stores(&self) {
+        until_it_holds(|| self.client.call_in_all_loans()).await
     }
 
     /// Has the kernel write back what was stored into a file that is about to get another name, so
@@ -157,5 +147,12 @@ impl Files {
         try_join_all(mapped.into_iter().map(|node| self.caches.collect_stores(node)))
             .await
             .map(drop)
+    }
+}
+
+async fn until_it_holds(mut step: impl FnMut() -> bool) {
+    while let (began, false) = (Instant::now(), step()) {
+        // A look at very many files must leave the client time to work.
+        sleep(LOOK_FOR_REST.max(began.elapsed())).await;
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct Loan {
     pub is_promised: bool,
     /// A fetch has been given pages, which have not come back.
     pub has_fetched: bool,
+    /// Those pages are wanted back at once, whatever becomes of the right to buffer.
+    pub is_called_in: bool,
     pub lapse: Option<Lapse>,
 }
 
