@@ -36,6 +36,6 @@ They are of four cores of a machine with a load of 120 to 290, with the default 
 
 ## What went wrong
 - **We took it that four cores drop three times as fast as one,** and allowed 70 GiB. A frozen mount with 62.5 GiB then showed the old byte for 18.5 s, and the write returned after 17.7 s. Killed, it was 17.5 s against 15.3 s.
-  That is the speed of one core. We suppose that the tasks wait for the file's own locks, and have not shown it. The limits now count on one core at about half of that speed. The tasks remain, for many files and for drops that stop.
+  That is the speed of one idle core. The tasks may wait for the file's own locks, or only for the busy machine, where a single drop made 1.8 GiB a second. A render node is busy too. So the limits count on 2 GiB a second, however many cores there are. The tasks remain, for many files and for drops that stop.
 - **At first a file beyond the long limit lost all of its pages.** A plain read of a file of 100 GiB would then have held every fetch of the mount up for 6 s, again and again. Hence the regions.
 - **A live mount's order to its deputy could have come with any `open`** whose lease was about to lapse, and dropped a warm cache. So a file gets *R*/8 for its renewal, and the open of a large one waits for that.

@@ -16,9 +16,9 @@ A change of an open file returns only once each other mount has answered, or has
 - A [tethered](../tethers.md) file keeps its pages through a revocation, and its catch-up drops only what the shard says has changed.
 
 ## The same mistake elsewhere
-[The list of all waits](../timers.md) has the rest. Three more let a mapping lag:
+[The list of all waits](../timers.md) has the rest. Three more answered too soon, by reading:
 
-- A revocation was acknowledged after 50 ms if a fetch had some page locked, with all later pages still there. The drop now goes around that fetch, which reads again.
+- A revocation was acknowledged after 50 ms if a fetch had some page locked, with all later pages still there. The drop now goes around that fetch, which reads again. A case with a block that never came passed on the old code too, since its check of unleased pages went around the fetch in time.
 - A catch-up whose `getattr` failed was answered with the pages still there. It now drops them.
 - A truncate by the client library succeeded although its `CatchUp` had failed. It now fails as a write does.
 
@@ -28,7 +28,7 @@ A write to a file of which a healthy mount maps 6 or 62.5 GiB took 0.01 to 0.03 
 A client that calls itself a mount, talks and never answers now delays each write to a file that it holds by a write lease, where it was a read lease.
 
 ## Tests
-The cases of W3501 in `mappings/large.py`, which hold the mount's notices and its deputy up for 6 s, and the shard's stories in `tethers.rs`.
+The cases of W3501 in `mappings/large.py`, which hold the mount's notices and its deputy up for 15 s, and the shard's stories in `tethers.rs`.
 
 ## What we did not take
 - **To fail the writer after a write lease.** Any reader could then make every write of a file fail, after it had been committed.

@@ -14,6 +14,7 @@ from helpers.side_processes import side_process, slowed
 
 PROMISE = "D40"
 LEASES = ("--read-lease", "1s", "--write-lease", "24s")
+LONG_LEASES = ("--read-lease", "3s", "--write-lease", "40s")
 LARGE = 576 << 20
 PUNCH_HOLE = 3
 
@@ -29,7 +30,8 @@ def mapped_on_b(c, size):
         libc.mmap.restype = ctypes.c_void_p
         address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
     pages = (ctypes.c_char * size).from_address(address)
-    assert pages[::PAGE].count(0) == size // PAGE and pages[-1] == b"o"
+    # On a busy machine a lease can lapse meanwhile, and take pages away.
+    assert wait_until(lambda: pages[::PAGE].count(0) == cached_pages(pages) == size // PAGE, 120) and pages[-1] == b"o"
     return os.open(c.a + "/shot/cache", os.O_WRONLY), pages
 
 
@@ -63,27 +65,27 @@ def slow_helpers(c, seconds):
 
 def overtakes_a_slow_drop(c, change):
     fd, pages = mapped_on_b(c, PAGE)
-    with slow_helpers(c, 6):
-        if with_late_notices(c, 6, lambda: (change(fd, PAGE - 1), pages[-1])[1] == b"o", mount="mount-1"):
+    with slow_helpers(c, 15):
+        if with_late_notices(c, 15, lambda: (change(fd, PAGE - 1), pages[-1])[1] == b"o", mount="mount-1"):
             return f"a healthy mount's mapping showed the old byte after a {change.__name__} had returned"
 
 
-@case(*LEASES, bug="W3501")
+@case(*LONG_LEASES, bug="W3501")
 def sync_overtakes_a_slow_drop(c):
     return overtakes_a_slow_drop(c, write_and_sync)
 
 
-@case(*LEASES, bug="W3501")
+@case(*LONG_LEASES, bug="W3501")
 def buffered_write_overtakes_a_slow_drop(c):
     return overtakes_a_slow_drop(c, write)
 
 
-@case(*LEASES, bug="W3501")
+@case(*LONG_LEASES, bug="W3501")
 def punch_overtakes_a_slow_drop(c):
     return overtakes_a_slow_drop(c, punch)
 
 
-@case(*LEASES, bug="W3501")
+@case(*LONG_LEASES, bug="W3501")
 def truncate_overtakes_a_slow_drop(c):
     return overtakes_a_slow_drop(c, truncate)
 
