@@ -17,7 +17,10 @@ If the lobby is full, the oldest gives way of the largest group that has come eq
 
 Our first lobby had an eighth of the descriptors, which was 2,500. The stranger then called again for each connection that gave way, a server with a tenth of a core could not keep up with that, and the case still failed. So the lobby now also has the descriptors of all free seats.
 A stranger that began its handshakes still won against the next version. Each of its 9,000 callers was looked at every 0.4 s, and only a mount's links showed its card, so its surveys stood behind them all. We mended both at once.
-Callers at first gave way however young they were. With a limit of 512 open files, a crowd of 700 then only pushed itself out, and hardly anybody got in. Each now stays for a second.
+
+## What remains (H4325)
+With a limit of 512 open files, a crowd of 700 on busy cores pushes itself out of the small lobby, and hardly any of it gets in. Mounts with claims are served, and a dead one expires.
+We tried letting each caller stay for a second. The crowd then got its seats, but the kernel's queue stayed at 2,000, the server counted as deaf, and the case had not ended after a minute. We took that back. A shorter stay is untried.
 
 ## Cost
 A sixteenth of the limit on open files. In a flood, a caller that says too little is closed after 30 s and not 5, since it would only call again. An honest wave that is larger than the lobby has some of its callers dial again, where they waited in the kernel.

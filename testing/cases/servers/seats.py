@@ -30,7 +30,6 @@ def more_callers_than_descriptors(c):
     why = claims.what_went_wrong()
     if c.times_logged("server-*", "Too many open files"):
         return "callers have taken all of a server's descriptors"
-    assert c.times_logged("server-*", REFUSAL), "a server is full"
     return why
 
 

@@ -44,8 +44,6 @@ const CALLS_PER_CARD: usize = 8;
 const LEAVING_MAX: usize = 256;
 /// A flood's callers that say too little are kept for so many greetings. Each that is closed calls again at once.
 const FLOOD_GREETINGS: usize = 6;
-/// No caller gives way in the lobby before it has been there for as long as it first waits for a greeting.
-const LEAST_STAY: Duration = Duration::from_secs(1);
 /// No client waits longer for its turn.
 const QUEUE_MAX: Duration = Duration::from_secs(15);
 /// How often a caller that waits, or an empty port, is looked at.
@@ -145,7 +143,7 @@ pub fn greet_callers<F: Future<Output = Result<(), Error>> + Send + 'static>(
         admission,
         onlookers,
         threads: threads.handle().clone(),
-        lobby: Lobby::new(leaving, LEAST_STAY),
+        lobby: Lobby::new(leaving),
         lobby_room: memory::files_for_newcomers() - leaving..memory::lobby_for(places),
         ordinary: Lane::of(places - for_claims),
         for_claims: Lane::of(for_claims),
@@ -187,8 +185,8 @@ async fn accept<F: Future<Output = Result<(), Error>> + Send + 'static>(
             }
         };
         let (greeter, admit) = (greeter.clone(), admit.clone());
-        let free = || greeter.onlookers.seats.as_ref().map_or(0, Seats::free_sockets);
-        let room = || (greeter.lobby_room.start + free()).min(greeter.lobby_room.end);
+        let free = greeter.onlookers.seats.as_ref().map_or(0, Seats::free_sockets);
+        let room = (greeter.lobby_room.start + free).min(greeter.lobby_room.end);
         let visit = greeter.lobby.enter(source_of(from), room).await;
         tokio::spawn(async move {
             let greet = async {

@@ -2,14 +2,10 @@
 //!
 //! In the kernel's queue nobody can tell a client with claims from a stranger. So every caller is accepted at once,
 //! and one that is here gives way if there are too many. It has cost next to nothing yet, and calls again.
-//! But each may stay for a while, or a crowd that is larger than the lobby would only ever push itself out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use baton_net::clock;
-use baton_protocol::Tick;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -17,7 +13,6 @@ use tokio::sync::{Semaphore, oneshot};
 const FEW: usize = 8;
 /// So many callers that have yet to begin a handshake are no farm's.
 const FLOOD: usize = 1024;
-const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 /// How far a caller has come. Whoever floods the port fills one of these, and the fullest gives way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +29,6 @@ pub enum Stage {
 pub struct Lobby {
     /// For those that have had to give way, until they are closed.
     leaving: Semaphore,
-    least_stay: Duration,
     table: Mutex<Table>,
 }
 
@@ -42,17 +36,12 @@ pub struct Lobby {
 #[derive(Default)]
 struct Table {
     arrivals: u64,
-    all: BTreeMap<u64, (Group, Entry)>,
+    /// Dropping a sender tells its caller to give way.
+    all: BTreeMap<u64, (Group, oneshot::Sender<()>)>,
     stages: [BTreeSet<u64>; 4],
     groups: BTreeMap<Group, BTreeSet<u64>>,
     /// Each group after the number of its callers, but for those with claims.
     by_size: BTreeSet<(usize, Group)>,
-}
-
-struct Entry {
-    since: Tick,
-    /// Dropping it tells the caller to give way.
-    _sender: oneshot::Sender<()>,
 }
 
 /// The callers from one address that are at one stage.
@@ -65,17 +54,17 @@ pub struct Visit {
 }
 
 impl Table {
-    fn add(&mut self, number: u64, group: Group, entry: Entry) {
-        self.all.insert(number, (group, entry));
+    fn add(&mut self, number: u64, group: Group, sender: oneshot::Sender<()>) {
+        self.all.insert(number, (group, sender));
         self.stages[group.0 as usize].insert(number);
         self.change(group, |it| it.insert(number));
     }
 
-    fn remove(&mut self, number: u64) -> Option<(Group, Entry)> {
-        let (group, entry) = self.all.remove(&number)?;
+    fn remove(&mut self, number: u64) -> Option<(Group, oneshot::Sender<()>)> {
+        let (group, sender) = self.all.remove(&number)?;
         self.stages[group.0 as usize].remove(&number);
         self.change(group, |it| it.remove(&number));
-        Some((group, entry))
+        Some((group, sender))
     }
 
     fn change(&mut self, group: Group, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) {
@@ -98,38 +87,28 @@ impl Table {
 }
 
 impl Lobby {
-    pub fn new(leaving: usize, least_stay: Duration) -> Arc<Lobby> {
-        Arc::new(Lobby { leaving: Semaphore::new(leaving), least_stay, table: Mutex::default() })
+    pub fn new(leaving: usize) -> Arc<Lobby> {
+        Arc::new(Lobby { leaving: Semaphore::new(leaving), table: Mutex::default() })
     }
 
     /// Another gives way if there is `room` for no more. The receiver ends if this caller must.
     pub async fn enter(
         self: &Arc<Self>,
         source: u64,
-        room: impl Fn() -> usize,
+        room: usize,
     ) -> (Visit, oneshot::Receiver<()>) {
-        while !self.make_room(room()).await {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
-        let (mut table, (_sender, gives_way)) = (self.table.lock(), oneshot::channel());
-        table.arrivals += 1;
-        let number = table.arrivals;
-        table.add(number, (Stage::Connected, source), Entry { since: clock::tick(), _sender });
-        (Visit { lobby: self.clone(), number }, gives_way)
-    }
-
-    async fn make_room(&self, room: usize) -> bool {
         let leaving = self.leaving.acquire().await.expect("it is never closed");
-        let mut table = self.table.lock();
-        let Some(number) = table.least_deserving().filter(|_| table.all.len() >= room) else {
-            return true;
-        };
-        let has_stayed = clock::tick() - table.all[&number].1.since >= self.least_stay;
-        if has_stayed {
+        let (mut table, (sender, gives_way)) = (self.table.lock(), oneshot::channel());
+        if table.all.len() >= room
+            && let Some(number) = table.least_deserving()
+        {
             table.remove(number);
             leaving.forget();
         }
-        has_stayed
+        table.arrivals += 1;
+        let number = table.arrivals;
+        table.add(number, (Stage::Connected, source), sender);
+        (Visit { lobby: self.clone(), number }, gives_way)
     }
 
     pub fn is_flooded(&self) -> bool {
@@ -145,8 +124,8 @@ impl Lobby {
 impl Visit {
     pub fn reach(&self, stage: Stage) {
         let mut table = self.lobby.table.lock();
-        if let Some(((_, source), entry)) = table.remove(self.number) {
-            table.add(self.number, (stage, source), entry);
+        if let Some(((_, source), sender)) = table.remove(self.number) {
+            table.add(self.number, (stage, source), sender);
         }
     }
 }
@@ -170,10 +149,9 @@ mod tests {
 
     /// Whether a caller at one stage keeps its place through a flood at another, from so many addresses.
     fn outlasts(caller: Stage, flood: Stage, addresses: u64) -> bool {
-        let (lobby, mut strangers) = (Lobby::new(8, Duration::ZERO), VecDeque::new());
+        let (lobby, mut strangers) = (Lobby::new(8), VecDeque::new());
         let enter = |source, stage| {
-            let entered =
-                lobby.enter(source, || 64).now_or_never().expect("no caller waits for room");
+            let entered = lobby.enter(source, 64).now_or_never().expect("no caller waits for room");
             entered.0.reach(stage);
             entered
         };
@@ -183,17 +161,6 @@ mod tests {
             strangers.retain_mut(|(_, it)| it.try_recv() == Err(TryRecvError::Empty));
         }
         gives_way.try_recv() == Err(TryRecvError::Empty)
-    }
-
-    #[tokio::test]
-    async fn a_caller_that_has_just_come_is_not_displaced() {
-        let lobby = Lobby::new(8, Duration::from_secs(3600));
-        let (first, mut gives_way) = lobby.enter(0, || 1).await;
-        let mut second = std::pin::pin!(lobby.enter(0, || 1));
-        assert!((&mut second).now_or_never().is_none());
-        assert_eq!(gives_way.try_recv(), Err(TryRecvError::Empty));
-        drop(first);
-        second.await;
     }
 
     #[test]
