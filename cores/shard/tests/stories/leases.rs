@@ -572,6 +572,23 @@ fn after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name
 }
 
 #[test]
+fn a_successor_passes_no_watcher_that_only_its_predecessor_knew() {
+    let mut stage = Stage::new();
+    let (id, dir) = (stage.make(A, Id::ROOT, "frame", Kind::File).id, Id::ROOT);
+    stage.send(READER, A, ToShard::Watching { id });
+    let change = AttrChange { uid: Some(5000), ..Default::default() };
+    stage.call(WRITER, A, Op::SetAttr { id, change });
+
+    let at = fail_over(&mut stage, A, LEASES.read / 8);
+    let asked = [Op::CatchUp { id }, Op::RecallName { dir, name: name("frame") }]
+        .map(|op| stage.ask(WRITER, at, op));
+    stage.pass(LEASES.read / 8);
+    assert!(stage.status(at).serving);
+    assert!(asked.iter().all(|it| stage.reply(WRITER, at, it).is_none()));
+    asked.iter().for_each(|it| _ = stage.await_reply(WRITER, at, it));
+}
+
+#[test]
 fn flushes_that_lag_keep_a_hold_whose_silence_a_successor_has_inherited() {
     let mut stage = Stage::new();
     stage.call(WRITER, A, create(Id::ROOT, "idle", Kind::File, true));
