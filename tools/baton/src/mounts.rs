@@ -86,6 +86,30 @@ impl Mount {
             .is_some_and(|it| it.split(|c| *c == b',').any(|it| it == flag.as_bytes()))
     }
 
+    /// Whether its root has lost its name. `root` then ends with a mark of that.
+    pub fn has_lost_its_root(&self) -> bool {
+        self.fields().nth(3).is_some_and(|it| it.ends_with(b"//deleted"))
+    }
+
+    /// The peer group that it is in.
+    pub fn group(&self) -> Option<&[u8]> {
+        self.tag(b"shared:")
+    }
+
+    /// The peer group whose slave it is.
+    pub fn master(&self) -> Option<&[u8]> {
+        self.tag(b"master:")
+    }
+
+    fn tag(&self, name: &[u8]) -> Option<&[u8]> {
+        self.fields().skip(6).take_while(|it| *it != b"-").find_map(|it| it.strip_prefix(name))
+    }
+
+    /// As the table has it.
+    pub fn line(&self) -> &[u8] {
+        &self.0.line
+    }
+
     /// The user who made it.
     pub fn owner(&self) -> u32 {
         let owner = |it: &[u8]| str::from_utf8(it.strip_prefix(b"user_id=")?).ok()?.parse().ok();
@@ -159,9 +183,9 @@ impl Mount {
         String::from_utf8(self.signed_note(GENERATION)?).ok()?.parse().ok()
     }
 
-    /// The mounts that lay in it when its process last looked.
-    pub fn last_inner(&self) -> Vec<Mount> {
-        mounts_in(MountRow::parse(&self.signed_note(INNER).unwrap_or_default()))
+    /// The note of the mounts that lay in it when its process last looked.
+    pub fn last_inner(&self) -> Vec<u8> {
+        self.signed_note(INNER).unwrap_or_default()
     }
 }
 
@@ -215,9 +239,8 @@ impl Notes {
         self.leave_signed(GENERATION, generation.to_string().as_bytes());
     }
 
-    pub fn tell_of_inner(&self, mounts: &[Mount]) {
-        let lines = Vec::from_iter(mounts.iter().map(|it| &it.0.line[..]));
-        self.leave_signed(INNER, &lines.join(&b'\n'));
+    pub fn tell_of_inner(&self, note: &[u8]) {
+        self.leave_signed(INNER, note);
     }
 }
 
@@ -235,6 +258,15 @@ pub fn working_at(mountpoint: &Path) -> Option<Mount> {
 impl Table {
     pub fn read() -> std::io::Result<Table> {
         Ok(Table(mounts_in(MountRow::all()?)))
+    }
+
+    /// That of a process or a thread, given its directory in `/proc`.
+    pub fn of(task: &Path) -> std::io::Result<Table> {
+        Ok(Table::parse(&std::fs::read(task.join("mountinfo"))?))
+    }
+
+    pub fn parse(text: &[u8]) -> Table {
+        Table(mounts_in(MountRow::parse(text)))
     }
 
     pub fn get(&self, id: u64) -> Option<&Mount> {
@@ -268,6 +300,11 @@ impl Table {
     /// The mount that lies on its root.
     pub fn cover_of(&self, mount: &Mount) -> Option<&Mount> {
         self.inside(mount).find(|it| it.0.point == mount.0.point)
+    }
+
+    /// The mount on whose root it lies.
+    pub fn beneath(&self, mount: &Mount) -> Option<&Mount> {
+        self.get(mount.0.parent).filter(|it| it.0.point == mount.0.point && it.0.id != mount.0.id)
     }
 
     pub fn with_device(&self, device: Device) -> impl Iterator<Item = &Mount> {

@@ -307,6 +307,9 @@ impl Session {
             return self.inode_probe.probers.answer(&self.kernel, request, reply);
         }
         self.write_backs.iter().for_each(|it| it.note(&request, &mut reply));
+        if let Lookup { name } = &request.operation {
+            reply.sought = Some((self.inode_probe.device, name.clone()));
+        }
         match &request.operation {
             _ if is_hidden => hidden_root::answer(request, reply),
             Forget(_) => handler(request, reply),
