@@ -7,7 +7,7 @@ The rule of [L1006](L1006-restart-uncovers-the-disk.md) is that a path which has
 There was a second way. If the check of a mount point's name meets the death, Linux detaches what is mounted there at once. A kernel that keeps no names checks at each walk.
 
 ## Fix
-A new mount gets those mounts in a namespace of its own, and enters its path with them in one step (`tools/baton/src/mount/nested.rs`). A running mount keeps a note of them, for the second way.
+A new mount gets those mounts in a namespace of its own, and enters its path with them in one step (`tools/baton/src/mount/nested`). A running mount keeps a note of them, for the second way.
 
 No path leads through a dead mount, so each is found in the first of these ways that works.
 
@@ -27,7 +27,7 @@ No path leads through a dead mount, so each is found in the first of these ways 
 We first reached the root of one of ours by the name `.mount-root`. The mount refuses that lookup, and Linux then unhashed the root of the working mount too.
 
 ## What is left
-A mount that another namespace has made for itself within ours is not carried over. From Linux 6.5 on, that namespace keeps the dead mount. Before, the new one covers it.
+[L4441](L4441-mounts-of-a-container.md) was the mounts that another namespace has made for itself. [L3210](L3210-restart-unmounts-outside.md) and [L3212](L3212-inner-mounts-by-their-inodes.md) were faults of this fix.
 
 ## Tests
 The four cases in `mounts/nested.py`.

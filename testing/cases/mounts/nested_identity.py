@@ -8,6 +8,8 @@ from helpers.processes import wait_until
 
 PROMISE = "N109"
 ONE_SERVER = ("--servers", "1")
+# A mount that has been idle for so long is told of no change, and asks for each name again.
+LEASES_LAPSE = 10
 
 
 def sh(script, *words):
@@ -115,6 +117,7 @@ def restart_binds_the_cover_of_a_directory_in_its_place(c):
 def restart_binds_a_directory_that_another_machine_has_published_under_that_name(c):
     versions(c, c.b)
     other = c.dir + "/mnt/2"
+    time.sleep(LEASES_LAPSE)
     os.rename(other + "/current", other + "/previous"), os.rename(other + "/next", other + "/current"), restart(c)
     if (found := seen(c.a + "/tools/version")) not in (b"one", "ENOTCONN"):
         return f"a file of the inner mount had b'one' before the restart, and gives {found} after it"
@@ -131,7 +134,7 @@ def restarts_beside_containers(c):
     sh("mount --make-rshared /")
     put((disk := beside(c, "disk")) + "/frame", b"local"), put(c.a + "/texture", b"shared")
     os.mkdir(c.a + "/cache"), os.mkdir(c.a + "/scratch"), bind_shows(c)
-    (first, plain), (second, own) = container(c, "true"), container(c, 'mount --bind "$0" "$1/cache"; mount -t tmpfs none "$1/scratch"', disk, c.a)
+    (first, plain), (second, own) = container(c, "true"), container(c, 'mount --bind "$0" "$1/cache"; mount -t tmpfs none "$1/scratch"; mount -i -o remount,bind,ro "$1"', disk, c.a)
     wanted = {plain + "/texture": b"shared", plain + "/shows/moana/frame": b"pixels", own + "/texture": b"shared", own + "/shows/moana/frame": b"pixels",
               own + "/cache/frame": b"local", own + "/scratch/frame": "ENOTCONN", plain + "/cache/frame": "ENOENT", c.a + "/cache/frame": "ENOENT"}
     with first, second:
@@ -139,6 +142,8 @@ def restarts_beside_containers(c):
             restart(c)
             if not wait_until(lambda: all(seen(path) == it for path, it in wanted.items())):
                 return f"after restart {number}: { {path: seen(path) for path, it in wanted.items() if seen(path) != it} }"
+        if error_of(put, own + "/texture", b"") != "EROFS":
+            return "a restart has made a container's mount writable"
         if (count := get(f"/proc/{second.pid}/mountinfo").count(f" {c.a} ".encode())) > 4:
             return f"{count} mounts have piled up in the container"
 
@@ -166,6 +171,9 @@ def failed_lookup_detaches_the_mounts_below_that_name(c):
     for claim in claims:
         put(claim, bytes(len(get(claim))))
     c.signal(root.decode(), signal.SIGCONT)
-    assert wait_until(lambda: error_of(os.stat, c.a + "/shot/cache"), 60), "no lookup has failed"
+    assert wait_until(lambda: error_of(os.stat, c.a + "/shot/cache"), 60), "no call has failed"
+    # As in `mkdir -p`, for which Linux checks a name that it has.
+    for _ in range(5):
+        assert error_of(os.mkdir, c.a + "/shot")
     if c.a + "/shot/cache" not in points():
         return "a lookup that failed has detached a mount, whose path will lead to the directory beneath it"

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use baton_fuse::Device;
-use rustix::mount::{MoveMountFlags, OpenTreeFlags, move_mount};
+use rustix::mount::{
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_change, move_mount,
+};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::calls::{BY_DESCRIPTORS, attach, clone, in_private, link_to, open, open_mount};
@@ -48,7 +50,12 @@ pub fn hold_back(dead: &Mount, table: &Table) {
             if is_alone && !own_mounts(&theirs, copy, &[(dead.point(), &ours)]).is_empty() {
                 let cover = || {
                     let top = view.open(copy)?;
-                    view.enter(|| Ok(attach(&clone(&top, OpenTreeFlags::AT_RECURSIVE)?, &top)?))
+                    view.enter(|| {
+                        let cover = clone(&top, OpenTreeFlags::AT_RECURSIVE)?;
+                        attach(&cover, &top)?;
+                        // Otherwise the new mount would propagate onto the cover too.
+                        Ok(mount_change(link_to(&cover), MountPropagationFlags::PRIVATE)?)
+                    })
                 };
                 view.report(copy, cover());
             }
@@ -104,7 +111,7 @@ impl View {
         ensure!(self.has_our_root, "it has mounts of its own, and another user namespace");
         ensure!(copy.group() != own.group(), "its own mounts would propagate to ours");
         let ours = open_mount(Path::new("/proc/self"), own).context("ours is covered")?;
-        let plan = Plan { inner, top: top.point(), task: &self.task };
+        let plan = Plan { inner, top: top.point(), task: &self.task, flags_of: Some(top) };
         let tree = plan.assemble(&clone(ours, OpenTreeFlags::AT_RECURSIVE)?, own.point())?;
         pile[1..].iter().rev().try_for_each(|it| self.detach(it))?;
         let dead = self.open(lowest)?;

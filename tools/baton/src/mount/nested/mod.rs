@@ -55,7 +55,7 @@ pub fn carry_over(mountpoint: &Path, root: &OwnedFd) -> Result<Option<OwnedFd>> 
     if inner.is_empty() {
         return Ok(None);
     }
-    let plan = tree::Plan { inner, top: mountpoint, task: Path::new("/proc/self") };
+    let plan = tree::Plan { inner, top: mountpoint, task: Path::new("/proc/self"), flags_of: None };
     plan.assemble(root, mountpoint).map(Some)
 }
 

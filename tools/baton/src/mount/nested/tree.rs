@@ -34,6 +34,8 @@ pub struct Plan<'a> {
     pub inner: Vec<Inner>,
     pub top: &'a Path,
     pub task: &'a Path,
+    /// The mount whose flags the root is to have, if not its own.
+    pub flags_of: Option<&'a Mount>,
 }
 
 impl Plan<'_> {
@@ -52,6 +54,7 @@ impl Plan<'_> {
                 link_to(root),
                 MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
             )?;
+            self.flags_of.map(|it| copy_flags(it, root)).transpose()?;
             let mut placed = Vec::new();
             for ((inner, copy), kin) in self.inner.iter().zip(copies).zip(&kin) {
                 let point = inner.mount.point().display();
@@ -100,10 +103,14 @@ impl Plan<'_> {
             return Ok(None);
         };
         attach(&copy, &target)?;
-        let flags = FLAGS.into_iter().filter(|(name, _)| inner.mount.has_flag(name));
-        mount_remount(link_to(&copy), flags.fold(MountFlags::BIND, |all, it| all | it.1), "")?;
+        copy_flags(&inner.mount, &copy)?;
         Ok(Some(copy))
     }
+}
+
+fn copy_flags(from: &Mount, to: &OwnedFd) -> Result<(), Errno> {
+    let flags = FLAGS.into_iter().filter(|(name, _)| from.has_flag(name));
+    mount_remount(link_to(to), flags.fold(MountFlags::BIND, |all, it| all | it.1), "")
 }
 
 /// A mount of our namespace from which later mounts have come to an inner one.
