@@ -158,7 +158,7 @@ def restart_on_an_old_kernel_hides_the_mounts_of_a_container(c):
     return restarts_beside_containers(c)
 
 
-@case("--servers", "2", bug="L4442")
+@case("--servers", "2", bug="L4442", kernel="6.1")
 def failed_lookup_detaches_the_mounts_below_that_name(c):
     """The shard of /shot is damaged, and that of the root is not."""
     os.makedirs(c.a + "/shot/cache"), sh('mount --bind "$0" "$1"', beside(c, "disk"), c.a + "/shot/cache")
