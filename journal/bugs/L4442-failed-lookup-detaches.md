@@ -3,10 +3,12 @@
 An independent test of mounts left it as a lead, and a case confirmed it. It is fixed for the mount's own namespace.
 
 ## How it showed
-The shard of `/shot` was damaged, and a local disk was bound at `/shot/cache`. One `stat` failed, and the bind was gone. After the repair its path would have led to the directory beneath it.
+Under Linux 6.1, the shard of `/shot` was damaged, and a local disk was bound at `/shot/cache`. One `mkdir -p` failed, and the bind was gone. After the repair its path would have led to the directory beneath it.
+
+Our first four cases passed on the old code, since they ran under Linux 7.3, which kept the mount.
 
 ## Cause
-Linux takes every error but `ENOMEM` and `EINTR` for the end of a cached name, and detaches what is mounted on it or below it. The rule is that only a name which has really gone may end so.
+Linux 6.1 takes every error but `ENOMEM` and `EINTR` for the end of a cached name, and detaches what is mounted on it or below it. The rule is that only a name which has really gone may end so.
 
 ## Fix
 Every answer passes `Reply::send`. If a lookup fails there, and the table has a mount within ours with that name in its path, the error becomes `ENOMEM`, and the log gets the true one. `ENOENT` and `ESTALE` stay.
