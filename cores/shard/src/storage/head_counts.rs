@@ -5,9 +5,9 @@
 //! in the same way. A head is believed only if it has reached that count, and nothing that is missing
 //! from the store changes this. An operator can have the shard write an older head again, with a count that passes.
 //!
-//! A successor knows only the count of its checkpoint, and has all later keys dirty. So it may rightly build
-//! on a head that has gone back a little. Counts leap with each epoch, so that the head which that has
-//! displaced is not believed if it comes back.
+//! A successor knows only the count of its checkpoint or its log, and has all later keys dirty. So it may rightly build
+//! on a head that has gone back a little, [whose leaves are all there](super::spent_leaves). Counts leap with each
+//! epoch, so that the head which that has displaced is not believed if it comes back.
 
 use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};

@@ -6,6 +6,7 @@ mod cache;
 mod collector;
 mod damage;
 mod head_counts;
+mod spent_leaves;
 mod write_back;
 
 pub use self::absence::{

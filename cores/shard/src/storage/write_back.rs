@@ -18,6 +18,7 @@ use baton_protocol::{Error, Id, Level, Region};
 use super::absence::{Turn, declare_dead, forget_dead};
 use super::cache::Cache;
 use super::head_counts::{next_count, set_head_version};
+use super::spent_leaves::SpentLeaves;
 use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, StoredPage, cost_of, merge};
 use crate::interface::{Event, Stop};
@@ -64,6 +65,7 @@ pub struct WriteBack {
     /// When bulk work was last let through.
     bulk_admitted: ServiceTime,
     jobs: BTreeMap<Id, Job>,
+    spent: SpentLeaves,
     leaves_made: u64,
     heads_tried: u64,
 }
@@ -101,8 +103,14 @@ impl WriteBack {
     /// shards fill a full store's reserve with copies, and none might find room to finish.
     fn pages_to_spare(&self, cx: &Context) -> usize {
         cx.pages_to_copy()
+            .saturating_sub(self.spent.len())
             .min(PAGES_IN_FLIGHT)
             .saturating_sub(self.jobs.values().map(|job| job.new.len().max(1)).sum())
+    }
+
+    /// Call it at the end of each turn.
+    pub fn delete_spent_leaves(&mut self, cx: &mut Context) {
+        self.spent.delete_those_due(cx);
     }
 
     pub fn is_writing(&self, home: Id) -> bool {
@@ -330,13 +338,13 @@ impl WriteBack {
             set_head_version(home, Some(job.head.writes), &mut cx.io);
             cx.forget_written(home, job.keys.clone(), job.as_of, job.head.writes);
             cache.set_head(home, std::mem::take(&mut job.head), Some(version));
-            Self::replace_leaves(cx, cache, home, job);
+            self.replace_leaves(cache, home, job);
         } else if let Answer::Deleted = answer {
             set_head_version(home, None, &mut cx.io);
             // The keys stay dirty until the next turn has told the birthplace.
             cache.set_head(home, Head::default(), None);
             cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
-            Self::replace_leaves(cx, cache, home, job);
+            self.replace_leaves(cache, home, job);
         } else {
             // The last owner's final write came late. The next turn starts from that. The new
             // leaves are left to the sweep: ours may have won unseen, and been built upon since.
@@ -344,13 +352,13 @@ impl WriteBack {
         }
     }
 
-    fn replace_leaves(cx: &mut Context, cache: &mut Cache, home: Id, job: Job) {
+    fn replace_leaves(&mut self, cache: &mut Cache, home: Id, job: Job) {
         for (leaf, page) in job.new {
             cache.set_leaf(home, leaf, page);
         }
         for leaf in job.old {
             cache.remove(PageId::leaf(home, leaf));
-            cx.io.delete(Purpose::Discard, PageId::leaf(home, leaf).key());
+            self.spent.add(home, leaf);
         }
     }
 }
