@@ -8,7 +8,7 @@ use baton_protocol::{AttrChange, Error, Id, Op, Outcome, Source};
 use super::{Handler, Response};
 use crate::namespace::Draft;
 use crate::state::Lsn;
-use crate::waiting::{Admitted, Halt};
+use crate::waiting::{Admitted, Halt, Wait};
 
 /// What a drafted change asks of its volume.
 pub(super) struct Demand {
@@ -49,7 +49,8 @@ impl Handler<'_> {
         Ok(Some(Demand { volume, needs, removed }))
     }
 
-    /// Room may have been made at another shard, so only a census that is newer than a change refuses it.
+    /// Room may have been made at another shard, so only a census that is newer than a change, and that
+    /// every shard has answered, refuses it.
     pub(super) fn check_quota(&mut self, admitted: &Admitted, demand: Demand) -> Result<(), Halt> {
         let Demand { volume, needs, removed } = demand;
         let id = admitted.request.op.target();
@@ -60,7 +61,8 @@ impl Handler<'_> {
         if needs.bytes > room.bytes.max(0) || needs.files > room.files.max(0) {
             self.accounts.await_census_since(admitted.since)?;
             if self.accounts.has_heard_from_all() {
-                return Err(Error::OverQuota.into());
+                let is_exact = self.accounts.is_exact();
+                return Err(if is_exact { Error::OverQuota.into() } else { Wait::Census.into() });
             }
         }
         if let Some([_, after]) = removed {

@@ -11,7 +11,7 @@ use baton_sim::campaign::Campaign;
 use baton_sim::history::NEVER;
 use baton_sim::nodes::name;
 use baton_sim::workload;
-use baton_sim::world::{now, secs, sleep};
+use baton_sim::world::{Rule, Traffic, now, secs, sleep};
 
 use crate::stage::*;
 
@@ -127,6 +127,26 @@ fn a_full_volume_stays_full_through_the_takeover_of_any_shard() {
             sleep(WRITE_LEASE).await;
         }
     });
+}
+
+#[test]
+fn room_that_was_made_at_a_shard_which_is_then_cut_off_is_not_denied() {
+    for has_room in [true, false] {
+        tell(async move |stage| {
+            let ((show, dirs), client) = (spread_volume(&stage).await, stage.cluster.client());
+            client.create(dirs[0], &name("old"), Kind::File).await.unwrap();
+            limit(&stage, show, None, Some(3)).await;
+            let apart = Rule::lose(|it| matches!(it, Traffic::Peer { from: A, to: B, .. }));
+            if has_room {
+                client.unlink(dirs[0], &name("old")).await.unwrap();
+            }
+            let created =
+                client.spawn(async move |it| it.create(dirs[1], &name("new"), Kind::File).await);
+            sleep(4 * READ_LEASE).await;
+            drop(apart);
+            assert_eq!(created.await.unwrap().err(), if has_room { None } else { OVER });
+        });
+    }
 }
 
 #[test]
