@@ -158,13 +158,14 @@ impl Inode {
 /// A striped directory's inode as users see it.
 pub fn merge_inodes<'a>(dir: &Inode, stripes: impl IntoIterator<Item = &'a Inode>) -> Inode {
     let (mut merged, mut ctime_nanos, mut mtime_nanos) = (dir.clone(), 0_u64, 0_u64);
-    // Once it has been removed, its attributes change without theirs.
-    let counts = |it: &&Inode| dir.nlink > 0 || it.data_version >= dir.data_version;
-    for stripe in stripes.into_iter().filter(counts) {
-        merged.mtime = merged.mtime.max(stripe.mtime);
+    for stripe in stripes {
         merged.ctime = merged.ctime.max(stripe.ctime);
         ctime_nanos = ctime_nanos.saturating_add(stripe.size);
-        mtime_nanos = mtime_nanos.saturating_add(stripe.stored);
+        // Once it has been removed, its mtime is set without theirs.
+        if dir.nlink > 0 || stripe.data_version >= dir.data_version {
+            merged.mtime = merged.mtime.max(stripe.mtime);
+            mtime_nanos = mtime_nanos.saturating_add(stripe.stored);
+        }
         if dir.nlink > 0 {
             merged.nlink = merged.nlink.saturating_add(stripe.nlink.saturating_sub(2));
         }

@@ -64,9 +64,11 @@ impl Draft<'_> {
         }
         self.set_attr(id, &change)?;
         let mut inode = self.inode(id)?;
-        inode.data_version += 1;
+        let replaces_mtime = change.mtime.is_some() && !change.is_touch;
+        // A removed directory changes without its stripes, whose mtimes count until its number passes theirs.
+        inode.data_version += u64::from(inode.nlink > 0 || replaces_mtime);
         if id.is_stripe() {
-            inode.count_change_of_attributes(change.mtime.is_some() && !change.is_touch);
+            inode.count_change_of_attributes(replaces_mtime);
         }
         self.set_inode(id, &inode);
         Ok(())
