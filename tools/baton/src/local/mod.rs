@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::net::TcpListener;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -71,11 +72,13 @@ impl Local {
         Ok(Some(Local { dir: dir.canonicalize()?, settings }))
     }
 
-    /// Keeps two commands from starting or stopping the same processes at once.
+    /// Keeps two commands from starting or stopping the same processes at once. No other user can open it.
     pub fn lock(dir: &Path) -> anyhow::Result<File> {
-        let folder = File::open(dir)?;
-        folder.lock()?;
-        Ok(folder)
+        let path = dir.join("lock");
+        let file = File::options().append(true).create(true).mode(0o600).open(&path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        file.lock()?;
+        Ok(file)
     }
 
     /// librados reads its settings from the environment, so this runs the command anew if that lacks the cluster's.

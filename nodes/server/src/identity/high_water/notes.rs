@@ -4,9 +4,9 @@
 //! furthest that it has heard of. Each slot is sealed by itself, and one that cannot be read says nothing.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A byte of length, and then a sealed shard and mark.
 const SLOT: usize = 128;
 const SEAL: &str = "mark";
+const PRIVATE: u32 = 0o600;
 const SYNC_GAP: Duration = Duration::from_secs(1);
 
 type Unwritten = Mutex<BTreeMap<usize, (ShardId, Mark)>>;
@@ -185,8 +186,14 @@ impl Folder {
 
     fn create(&self, path: &Path) -> io::Result<File> {
         fs::create_dir_all(&self.dir)?;
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        file.lock_shared()?;
+        // Whoever can open a note can lock it, and so keep its server waiting, or pass for that server.
+        let file =
+            File::options().write(true).create(true).truncate(false).mode(PRIVATE).open(path)?;
+        file.set_permissions(Permissions::from_mode(PRIVATE))?;
+        if file.try_lock_shared().is_err() {
+            tracing::warn!("waiting for the process that has locked {}", path.display());
+            file.lock_shared()?;
+        }
         write(&file, 0, (ShardId(0), Mark::default()))?;
         Ok(file)
     }
