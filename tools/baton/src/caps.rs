@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use baton_bench::print::line;
 use baton_net::AdminClient;
 use baton_protocol::{Holder, Lock, LockKind, LockMode, Op, Outcome};
 use serde::Serialize;
@@ -67,7 +68,7 @@ pub async fn run(Args { path, target, output }: Args) -> Result<()> {
 }
 
 fn in_words(Report { path, server, verdict, holders }: &Report) -> String {
-    let mut text = format!("{path} is served by {server}. {verdict}\n");
+    let mut text = format!("{} is served by {server}. {verdict}\n", line(path));
     let shown = holders.iter().filter(|row| !row.only_caches()).count() + READERS_SHOWN;
     if !holders.is_empty() {
         let rows = holders.iter().take(shown);

@@ -35,6 +35,16 @@ pub async fn run(Args { server: name, undo, target }: Args) -> anyhow::Result<()
         ensure!(Instant::now() < deadline, "{name} is still draining; is another server up?");
         tokio::time::sleep(Duration::from_millis(100)).await;
         let status = dialer.status().await?;
+        let hosted = status.servers.iter().filter(|it| it.name == name).flat_map(|it| &it.shards);
+        for shard in hosted.filter(|it| it.id != server && !it.subtrees.is_empty()) {
+            let cluster = dialer.cluster();
+            let other = cluster.server(shard.id).map_or("another", |it| &it.name);
+            let is_leaving = status.orders.drained.contains(&shard.id);
+            ensure!(
+                is_leaving,
+                "{name} stands in for {other}; start or drain that, and run this again"
+            );
+        }
         let runs = status.servers.iter().flat_map(|server| &server.shards);
         let latest = runs.filter(|shard| shard.id == server).max_by_key(|shard| shard.term);
         let Some(shard) = latest.filter(|shard| shard.serving) else { continue };

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use baton_protocol::Name;
 use bytesize::ByteSize;
+use chrono::{DateTime, FixedOffset};
 
 pub const SERVER_PORT: u16 = 7420;
 pub const GATEWAY_PORT: u16 = 7430;
@@ -156,18 +157,47 @@ pub enum Moment {
     At(SystemTime),
 }
 
-/// A date is in UTC, unless it ends with an offset.
+/// A date is in UTC, unless it ends with an offset. It may be written as `date`, `ls` or a snapshot's name has it.
 pub fn moment(text: &str) -> anyhow::Result<Moment> {
     const FORMS: &str = "write a time such as 2h, 2027-01-09 or 2027-01-09T18:30:00Z";
     let text = text.trim();
-    ensure!(text.starts_with(|it: char| it.is_ascii_digit()), FORMS);
-    if text.as_bytes().get(4) != Some(&b'-') {
-        return Ok(Moment::Ago(time(text.trim_end_matches("ago").trim_end(), VALIDITY_MAX)?));
+    let time = match text {
+        "yesterday" => "1day",
+        _ => text.trim_end_matches("ago").trim_end(),
+    };
+    match date(text) {
+        Some(date) => Ok(Moment::At(date.into())),
+        None if time.starts_with(|it: char| it.is_ascii_digit()) && !time.contains(['-', ':']) => {
+            Ok(Moment::Ago(self::time(time, VALIDITY_MAX)?))
+        }
+        None => bail!("{FORMS}; for a zone other than UTC give its offset, as `date -R` does"),
     }
-    let zoned = chrono::DateTime::parse_from_rfc3339(text).ok().map(SystemTime::from);
-    let in_full = ["", ":00", " 00:00:00"].map(|rest| format!("{text}{rest}"));
-    let plain = in_full.iter().find_map(|it| humantime::parse_rfc3339_weak(it).ok());
-    zoned.or(plain).map(Moment::At).context(FORMS)
+}
+
+/// The names of other zones than UTC mean different things in different places.
+fn date(text: &str) -> Option<DateTime<FixedOffset>> {
+    const FORMS: [&str; 8] = [
+        "%F %T%.f",
+        "%FT%T%.f",
+        "%F %R",
+        "%FT%R",
+        "%FT%H%M%S",
+        "%a, %d %b %Y %T",
+        "%a %d %b %Y %T",
+        "%a %d %b %Y %r",
+    ];
+    // A snapshot's name begins with its period.
+    let (period, rest) = text.split_once('-').unwrap_or_default();
+    let text = if period.ends_with(['y', 's']) { rest } else { text };
+    let text = text.replace(['\u{a0}', '\u{202f}'], " ").replace("UTC", "Z").replace("GMT", "Z");
+    // `date -Ins` has a comma before its fraction.
+    let text = if text.starts_with(char::is_alphabetic) { text } else { text.replace(',', ".") };
+    let zoned = FORMS.iter().map(|it| format!("{it} %#z"));
+    let zoned = zoned.chain(["%a %b %e %T %#z %Y", "%a %b %e %r %#z %Y"].map(String::from));
+    let spellings = ["", " Z", " 00:00 Z"].map(|rest| format!("{text}{rest}"));
+    let parse =
+        |form: String| spellings.iter().find_map(|it| DateTime::parse_from_str(it, &form).ok());
+    zoned.filter_map(parse).find(|it| it.timestamp() >= 0)
 }
 
 pub fn limit_of_requests(text: &str) -> anyhow::Result<Limit> {
@@ -193,10 +223,12 @@ pub fn size(text: &str) -> anyhow::Result<ByteSize> {
 }
 
 fn size_up_to(text: &str, most: ByteSize) -> anyhow::Result<ByteSize> {
+    let text = text.trim();
     let is_one_letter = text.ends_with(|it| "KMGTPkmgtp".contains(it));
     let in_full = if is_one_letter { format!("{text}iB") } else { text.into() };
     let size: ByteSize = in_full.parse().ok().context("write a size such as 512MiB or 20GiB")?;
-    let lacks_its_unit = text.parse().is_ok_and(|bytes| (1..BARE_BYTES_MIN).contains(&bytes));
+    let is_bare = !text.ends_with(char::is_alphabetic);
+    let lacks_its_unit = is_bare && (text.contains('.') || (1..BARE_BYTES_MIN).contains(&size.0));
     ensure!(!lacks_its_unit, "give it a unit, such as {text}GiB");
     ensure!(size <= most, "it can be {most} at most");
     Ok(size)
@@ -211,6 +243,7 @@ pub fn limit_of_files(text: &str) -> anyhow::Result<Limit> {
 }
 
 fn limit(text: &str, least: &str, parse: fn(&str) -> anyhow::Result<u64>) -> anyhow::Result<Limit> {
+    let text = text.trim();
     if ["none", "unlimited", "off"].contains(&&*text.to_lowercase()) {
         return Ok(Limit(None));
     }
@@ -230,6 +263,11 @@ fn count(text: &str) -> anyhow::Result<u64> {
         "t" => "e12",
         _ => "?",
     };
+    let may_group = |it: &str| power.is_empty() && !it.contains(['e', 'E']);
+    ensure!(
+        !number.trim_end().split_once('.').is_some_and(|(_, after)| may_group(after)),
+        "the point in {text} may part thousands or decimals; write a whole number, such as 5000, 10k or 1.5M"
+    );
     // In `1,5M` the comma is a decimal point.
     let is_grouped = number.trim_end().split([',', '_']).skip(1).all(|group| group.len() == 3);
     let count = format!("{}{power}", number.trim_end().replace([',', '_'], "")).parse::<f64>();
@@ -322,6 +360,55 @@ mod tests {
             ["500T", "1.5PiB", "10 GB", "unlimited"].map(|it| limit_of_bytes(it).unwrap().0);
         assert_eq!(sizes, [Some(500 << 40), Some(3 << 49), Some(10_000_000_000), None]);
         assert!(["0", "500", "-1G", "9999999PiB"].iter().all(|it| limit_of_bytes(it).is_err()));
+    }
+
+    #[test]
+    fn a_point_in_a_number_without_a_unit_is_refused() {
+        assert!(
+            ["1.5", "2000000.5", "500.000", "500 "].iter().all(|it| limit_of_bytes(it).is_err())
+        );
+        assert!(
+            ["500.000", "1.000", "1.0", "1.000.000"].iter().all(|it| limit_of_files(it).is_err())
+        );
+        assert!(limit_of_requests("1.000/s").is_err());
+        assert_eq!(
+            ["2G ", " 2G", "2G\r"].map(|it| limit_of_bytes(it).unwrap().0),
+            [Some(2 << 30); 3]
+        );
+        assert_eq!(["1.5e3", " 1.5k "].map(|it| limit_of_files(it).unwrap().0), [Some(1500); 2]);
+    }
+
+    #[test]
+    fn a_moment_is_read_as_programs_print_it() {
+        let at = |seconds| Moment::At(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+        for text in [
+            "2027-01-10T15:10:00Z",
+            "2027-01-10T15:10Z",
+            "2027-01-10 15:10",
+            "2027-01-10 15:10:00 UTC",
+            "2027-01-10T16:10:00+01:00",
+            "2027-01-10T16:10:00,000000000+01:00",
+            "2027-01-10 16:10:00.000000000 +0100",
+            "Sun, 10 Jan 2027 07:10:00 -0800",
+            "Sun, 10 Jan 2027 15:10:00 GMT",
+            "Sun Jan 10 15:10:00 UTC 2027",
+            "Sun Jan 10 03:10:00 PM UTC 2027",
+            "Sun 10 Jan 2027 03:10:00 PM UTC",
+            "Sun Jan 10 18:10:00 +03 2027",
+            "2027-01-10T151000Z",
+            "hourly-2027-01-10T151000Z",
+            "600s-2027-01-10T151000Z",
+        ] {
+            assert_eq!(moment(text).ok(), Some(at(1_799_593_800)), "{text}");
+        }
+        assert_eq!(moment("2027-01-10").unwrap(), at(1_799_539_200));
+        let days = ["yesterday", "1d ago", "24h"].map(|it| moment(it).unwrap());
+        assert_eq!(days, [Moment::Ago(Duration::from_hours(24)); 3]);
+        for bad in
+            ["", "15:10", "10/01/2027", "10-01-27", "2027-13-01", "Sun Jan 10 15:10:00 CST 2027"]
+        {
+            assert!(moment(bad).is_err(), "{bad:?} is taken");
+        }
     }
 
     #[test]

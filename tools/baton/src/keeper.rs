@@ -14,7 +14,7 @@ use crate::metrics::{Endpoint, Watching};
     --credential mon-a.pem --name mon-a --listen 10.0.0.21:7440 --dir /var/lib/baton-keeper")]
 pub struct Args {
     /// A file from `baton credential issue URL NAME --role keeper`
-    #[arg(long, env = security::VARIABLE, value_name = "FILE")]
+    #[arg(long, env = security::VARIABLE, hide_env_values = true, value_name = "FILE")]
     credential: PathBuf,
     /// As in its credential. A keeper that starts under an earlier one's name takes its place
     #[arg(long, value_parser = crate::input::keeper)]

@@ -1,7 +1,9 @@
 //! `baton where`.
 
 use anyhow::Context;
+use baton_bench::print::line;
 use baton_net::AdminClient;
+use baton_protocol::stripes::Policy;
 use serde_json::json;
 
 use crate::object::{Object, Purpose};
@@ -39,6 +41,7 @@ pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
         (name_of(shard)?, anyhow::Result::<Vec<_>>::from_iter(stripes.into_iter().map(name_of))?);
     let mut report =
         json!({"path": path, "server": server, "shard": shard, "id": id, "subtree": subtree});
+    let path = line(&path);
     let mut text = match cluster.server(shard).filter(|own| own.name != server) {
         Some(own) => format!("{path} is served by {server}, which stands in for {}", own.name),
         None => format!("{path} is served by {server}"),
@@ -46,6 +49,12 @@ pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
     if id.is_striped() {
         report["stripes"] = json!(stripes);
         text += &format!(", and its stripes by {}", stripes.join(", "));
+    } else if let Some((dir, name)) = object.named.filter(|_| id.is_directory())
+        && Policy::of(&admin_client.inode(dir).await?).is_some_and(|it| it.covers(&name))
+    {
+        report["stripes"] = json!([]);
+        text += ". It has no stripes, although the policy names it: it lies too deep, or was not made by that \
+                 name under that policy";
     }
     output.print(&report, || text);
     Ok(())

@@ -59,7 +59,7 @@ pub fn flush() {
 }
 
 pub fn last_words(lines: &str) {
-    let _ = Writer.write(lines.as_bytes());
+    let _ = Writer.write(baton_bench::print::lines(lines).as_bytes());
     flush();
 }
 

@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal, Write};
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use baton_bench::print::{line, lines};
 use baton_net::clock;
 use baton_protocol::Timestamp;
 use bytesize::ByteSize;
@@ -24,7 +25,7 @@ impl Output {
     pub fn print<T: Serialize>(&self, report: &T, text: impl FnOnce() -> String) {
         let shown = match self.json {
             true => serde_json::to_string(report).expect("our own types always encode"),
-            false => text(),
+            false => lines(&text()),
         };
         progress("");
         // A reader such as `head` has had all that it wants.
@@ -42,9 +43,9 @@ pub fn check_that_it_was_written() -> anyhow::Result<()> {
 }
 
 /// One line on a terminal, which the next one replaces.
-pub fn progress(line: &str) {
+pub fn progress(text: &str) {
     if std::io::stderr().is_terminal() {
-        let _ = write!(std::io::stderr(), "\r\x1b[K{line}");
+        let _ = write!(std::io::stderr(), "\r\x1b[K{}", line(text));
     }
 }
 
@@ -53,26 +54,22 @@ pub fn table<const N: usize>(
     heading: [&str; N],
     rows: impl Iterator<Item = [String; N]>,
 ) -> String {
+    let rows = rows.map(|row| row.map(|cell| line(&cell)));
     let rows: Vec<_> = std::iter::once(heading.map(String::from)).chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
     let widths: [usize; N] = std::array::from_fn(|column| width(column).unwrap_or(0) + 2);
-    let line = |row: &[String; N]| {
+    let of_row = |row: &[String; N]| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
         cells.collect::<String>().trim_end().to_owned() + "\n"
     };
-    rows.iter().map(line).collect()
+    rows.iter().map(of_row).collect()
 }
 
 /// On one line, whatever its bytes are.
 pub fn escaped(path: &[u8]) -> String {
     let mut text = String::new();
     for chunk in path.utf8_chunks() {
-        for letter in chunk.valid().chars() {
-            match letter.is_control() || letter == '\\' {
-                true => text.extend(letter.escape_default()),
-                false => text.push(letter),
-            }
-        }
+        text += &line(&chunk.valid().replace('\\', "\\\\"));
         text.extend(chunk.invalid().escape_ascii().map(char::from));
     }
     text

@@ -1,4 +1,5 @@
 use anyhow::bail;
+use baton_bench::print::line;
 use baton_net::admin::{Order, Pin};
 
 use crate::object::{Object, Purpose};
@@ -39,7 +40,7 @@ pub async fn unpin(UnpinArgs { path, target }: UnpinArgs) -> anyhow::Result<()> 
     let (dialer, object) = Object::find(&target, &path, Purpose::Any).await?;
     let pins = dialer.status().await?.orders.pins;
     // It may have been renamed or removed since it was pinned, so either name will do.
-    let (now, path) = (object.entry.map(|entry| entry.id), object.shown());
+    let (now, path) = (object.entry.map(|entry| entry.id), line(&object.shown()));
     let by_id = pins.iter().find(|pin| Some(pin.dirs[0]) == now);
     let Some(pin) = by_id.or(pins.iter().find(|pin| pin.path == path)) else {
         bail!("{path} is not pinned; `baton status` lists the pins");

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use baton_bench::print::line;
 use baton_net::admin::{Orders, Reply, Request};
 use baton_net::{AdminClient, AdminError, Dialer, Server};
 use baton_protocol::{Error, Id, Kind, NameHash, Op};
@@ -182,7 +183,7 @@ impl Plan {
 
     pub fn describe(&self, verb: &str) -> String {
         let Plan { path, server, files_seen: seen, files_left_behind: left, .. } = self;
-        let mut text = format!("{path} {verb} {server}.\n");
+        let mut text = format!("{} {verb} {server}.\n", line(path));
         if let renamed @ 1.. = self.dirs[1..].iter().filter(|it| !it.is_stripe()).count() {
             text += &format!("Directories renamed in, and taken along: {renamed}.\n");
         }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use baton_bench::print::line;
 use baton_client::{Client, Error};
 use baton_protocol::stripes::{POLICY, POLICY_BYTES_MAX, Policy};
-use baton_protocol::{AttrChange, Error as Refusal, Id, Level, NameHash, XattrMode};
+use baton_protocol::{AttrChange, Error as Refusal, Id, NameHash, XattrMode};
 use serde_json::json;
 
+use crate::events::has_level;
 use crate::object::{Object, Purpose};
 use crate::output::Output;
 use crate::target::Target;
@@ -58,11 +60,14 @@ pub async fn run(Args { path, names, stripes, off, jobs, target, output }: Args)
     let (dialer, object) = Object::find(&target, &path, Purpose::Any).await?;
     let (top, path, changes) = (object.existing()?.id, object.shown(), off || wanted.is_some());
     ensure!(top.is_directory(), "{path} is not a directory");
+    // A shard tells its level of any volume, also of one that it does not know.
+    let volume = top.volume().unwrap_or(Id::of_volume(1));
     ensure!(
-        wanted.is_none() || dialer.status().await?.level >= Level::L18,
+        wanted.is_none() || has_level(&dialer, volume).await?,
         "stripes need level 18; run `baton upgrade`"
     );
-    let client = volume::client_of(&dialer, changes)?;
+    // The servers judge the credential.
+    let client = volume::client_of(&dialer, false)?;
     let work = Arc::new(Marking { client: client.clone(), policy: wanted, marked: 0.into() });
     let policy = async {
         if changes {
@@ -79,6 +84,7 @@ pub async fn run(Args { path, names, stripes, off, jobs, target, output }: Args)
         "stripes": policy.as_ref().map(|it| it.stripes),
         "directories_changed": marked,
     });
+    let path = line(&path);
     output.print(&report, || match &policy {
         Some(Policy { stripes, names }) => format!(
             "Each new directory below {path} that is called {} gets {stripes} stripes.",

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use baton_net::security::{self, Credential};
 use baton_net::{Dialer, Server};
 use clap::builder::TypedValueParser;
@@ -20,7 +20,7 @@ pub struct Target {
     #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS", value_parser = ClusterParser)]
     pub cluster: Option<Cluster>,
     /// A file from `baton credential issue`. Servers off loopback want one
-    #[arg(long, env = security::VARIABLE, value_name = "FILE")]
+    #[arg(long, env = security::VARIABLE, hide_env_values = true, value_name = "FILE")]
     pub credential: Option<PathBuf>,
 }
 
@@ -63,6 +63,10 @@ impl Target {
             bail!("which cluster? Give --cluster DIR or --cluster HOST:PORT, or set BATON_CLUSTER");
         };
         if is_directory(cluster) {
+            ensure!(
+                cluster.contains('/') || Path::new(cluster).exists(),
+                "{cluster} is neither a host that this machine can look up, nor a directory that holds a cluster"
+            );
             return Ok(Local::open(Path::new(cluster))?.settings.servers);
         }
         input::addresses(cluster)

@@ -70,12 +70,12 @@ struct Setting {
     /// The most files, links and directories, such as 200M, or none
     #[arg(long, value_name = "COUNT", value_parser = input::limit_of_files)]
     files: Option<Limit>,
-    /// Take a snapshot in each period and keep the newest so many, such as hourly=24,daily=14, or none
+    /// Take a snapshot in each period and keep the newest so many, such as hourly=24,daily=14, or none.
     ///
     /// It replaces the whole schedule. A period can also be minutely, weekly, or a time such as 15min.
     #[arg(long, value_name = "PERIOD=COUNT,...", value_parser = schedule::parse)]
     keep: Option<Schedule>,
-    /// Record who changes names and finishes files, for `baton events`, and keep that so long, such as 30d
+    /// Record who changes names and finishes files, for `baton events`, and keep that so long, such as 30d.
     ///
     /// With none, it ends and deletes them.
     #[arg(long, value_name = "TIME", value_parser = input::retention)]

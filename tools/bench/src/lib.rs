@@ -8,7 +8,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 #[macro_use]
-mod print;
+pub mod print;
 
 mod args;
 mod content;

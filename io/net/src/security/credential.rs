@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::Role;
 use super::keys::Keys;
 use super::role::keeper_dns_suffix;
+use super::{Role, secret_file};
 use crate::Error;
 
 /// Names the file that [`Credential::from_environment`] reads.
@@ -64,7 +64,7 @@ impl Credential {
     }
 
     pub fn read(file: &Path) -> Result<Credential, Error> {
-        Credential::of_file(file, std::fs::read_to_string(file).map_err(|why| unusable(file, why))?)
+        Credential::of_file(file, secret_file::read(file).map_err(|why| unusable(file, why))?)
     }
 
     /// For a file that has been read already.
@@ -139,7 +139,9 @@ impl Credential {
         let Some((path, seen)) = &self.0.file else { return };
         let mut seen = seen.lock().await;
         // A file that is being replaced may be missing or empty.
-        let pem = tokio::fs::read_to_string(path).await.unwrap_or_default();
+        let file = path.clone();
+        let pem = tokio::task::spawn_blocking(move || secret_file::read(&file)).await;
+        let pem = pem.ok().and_then(Result::ok).unwrap_or_default();
         if pem.is_empty() || pem == *seen {
             return;
         }
@@ -162,7 +164,7 @@ impl Credential {
 }
 
 fn unusable(file: &Path, why: impl ToString) -> Error {
-    Error::Credential(file.display().to_string(), why.to_string())
+    Error::Credential(secret_file::shown(file), why.to_string())
 }
 
 /// A client's holds and its changes in flight belong to its first credential. Shards keep them for

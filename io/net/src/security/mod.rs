@@ -10,6 +10,7 @@ mod keys;
 mod local;
 mod register;
 mod role;
+pub mod secret_file;
 mod session;
 
 pub use admission::{Admission, Answered, Applicant};

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use baton_client::BlockCache;
+use baton_net::security::secret_file;
 use baton_protocol::message::Rights;
 use bytesize::ByteSize;
 
@@ -40,7 +41,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
     /// A file from `baton credential issue`. Servers off loopback want one
-    #[arg(long, env = baton_net::security::VARIABLE, value_name = "FILE")]
+    #[arg(long, env = baton_net::security::VARIABLE, hide_env_values = true, value_name = "FILE")]
     pub(super) credential: Option<PathBuf>,
     // Saves fetching blocks again once they have left memory, or after a remount. That gain was not
     // measured. It is off because only the operator knows of a local disk with room. Turn it on for
@@ -188,13 +189,13 @@ impl Args {
 
     /// Call it once, since it may be a pipe.
     pub(super) fn read_credential(&self) -> Result<Option<String>, baton_net::Error> {
-        let pem = self.credential.as_ref().map(std::fs::read_to_string).transpose();
+        let pem = self.credential.as_deref().map(secret_file::read).transpose();
         pem.map_err(|why| self.unusable_credential(why))
     }
 
     fn unusable_credential(&self, why: impl ToString) -> baton_net::Error {
         let file = self.credential.clone().unwrap_or_default();
-        baton_net::Error::Credential(file.display().to_string(), why.to_string())
+        baton_net::Error::Credential(secret_file::shown(&file), why.to_string())
     }
 
     /// A digest of what decides how the mount behaves. It has the credential itself, and not its path.

@@ -18,6 +18,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use baton_net::security::secret_file;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -36,7 +37,7 @@ pub struct Password {
 impl Password {
     pub fn read(file: &Path) -> Result<Password> {
         let shown = file.display();
-        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+        let text = secret_file::read(file).with_context(|| format!("cannot read {shown}"))?;
         let line = text.trim_start_matches('\u{feff}').lines().next();
         let password = line.unwrap_or_default().trim_ascii_end();
         ensure!(!password.is_empty(), "{shown} is empty; put a password in its first line");
