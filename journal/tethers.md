@@ -33,6 +33,14 @@ They are of four cores of a machine with a load of 120 to 290, with the default 
 | 6 GiB | Cut off | 3.3 s | 15.6 s |
 | 6 GiB | Killed | 1.4 s | 15.2 s |
 | Eight files of 1,000 MiB, and the write to the one that was not tethered | Frozen | 0.9 s | 1.4 s |
+| 62.5 GiB, of which the bound left 23.2 | Frozen | 9.2 s | 16.8 s |
+| 20,000 files, before this change | Frozen | 2.5 s | 2.0 s |
+| 20,000 files | Frozen | 0.9 s | 2.1 s |
+| 50,000 files | Frozen | 1.0 s | 1.6 s |
+| 50,000 files | Cut off | 2.0 s | 2.1 s |
+| 50,000 files | Killed | 0.1 s | 0.7 s |
+
+The 20,000 files took 4 µs each to drop, and 75 µs before. The rows of 50,000 prove little: that mount was so starved that at most 5,600 files had their page when the fault came. We have not measured whether 0.3.0 keeps more under that load.
 
 ## What went wrong
 - **We took it that four cores drop three times as fast as one,** and allowed 70 GiB. A frozen mount with 62.5 GiB then showed the old byte for 18.5 s, and the write returned after 17.7 s. Killed, it was 17.5 s against 15.3 s.

@@ -23,3 +23,5 @@ The cases of W3502 in `mappings/large.py`, the shard's stories in `tethers.rs`, 
 
 ## What is left
 The deputy must get at least half of the speed that we measured. On a machine that is paused or starved it does not (W22).
+
+A mount that is cut off must itself find each file due, since its deputy leaves the rest while it gives signs of life. A starved mount with 50,000 files was in time by only 0.07 s. The deputy could also act on any plan that is long overdue, at the price of drops on a mount that is merely slow.
