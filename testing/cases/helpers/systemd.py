@@ -56,9 +56,13 @@ def machine(c):
     os.mkdir(group := f"{top}{own}/machine-{os.path.basename(os.path.dirname(c.dir))}"), os.mkdir(folder := c.small + "/machine")
     namespaces = ["unshare", "--pid", "--fork", "--kill-child", "--mount", "--uts", "--ipc", "--cgroup"]
     process = subprocess.Popen(in_group(group, *namespaces, BOOT, folder), stdin=subprocess.DEVNULL)
+    node = None
     try:
-        yield Machine(process, group)
+        yield (node := Machine(process, group))
     finally:
+        if node and process.poll() is None:
+            # A mount that is killed with all its helpers and its namespace can wait for ever for its own unmount (H23).
+            node.run("umount --all --types fuseblk.baton --force --lazy --internal-only --no-canonicalize")
         process.kill()
         wait_until(lambda: b"populated 0" in get(group + "/cgroup.events"), 60)
         subprocess.run(["find", group, "-depth", "-type", "d", "-delete"])
