@@ -284,6 +284,69 @@ fn samba_serves_a_volume_with_its_snapshots_as_previous_versions() {
     assert_eq!(run(&cluster, "ls $other/moana"), "");
 }
 
+/// As a shell spells them. Each means something to one of the recipes' programs.
+const ODD_NAMES: &str = r#"'#1_assets' ';old' -rf '- x' ' a b ' '*' '[a]' 'a\b' '...' '~' 'a@b' 'a:b' "it's" \
+    "$(printf 'new\nline')" "$(printf 'r\r')" "$(printf '\377\033[2J')""#;
+
+#[test]
+fn l3310_w3307_each_kind_of_backup_follows_changes_under_odd_names() {
+    let cluster = studio("defaults");
+    let (moana, vault) = (cluster.mount(1).join("moana"), cluster.dir().join("vault"));
+    let place =
+        |it: &str| it.replace("s3://vault", "/backup").replace("/backup", vault.to_str().unwrap());
+    let [mirror, restore, changes, tar] = blocks("Backing up").map(place);
+    save(&cluster, "bin/backup", &tar);
+    run(&cluster, "mkdir vault");
+    let each = |step: &str| format!("for it in {ODD_NAMES}; do it=./$it; {step}; done");
+    let days = [
+        each(r#"mkdir "$it"; echo 1 >"$it/$it"; echo 2 >"$it.top"; ln "$it.top" "$it/link""#),
+        "mkdir shot010; echo 3 >note".into(),
+        each(r#"echo 4 >>"$it/$it"; echo 5 >"$it/new""#),
+        "echo 6 >>note".into(),
+        "chmod 750 .; setfattr -n user.show -v moana .".into(),
+        each(r#"mv "$it" "$it.moved"; ln -s "$it.moved" "$it""#),
+        each(r#"rm "$it" "$it.moved/new"; mv "$it.top" "$it"; echo 7 >>"$it""#),
+        "rm -r ./*.moved ./....moved shot010; ln note again".into(),
+        "chmod 755 .".into(),
+    ];
+    run(
+        &cluster,
+        "baton snapshot create moana@0; rsync -aHAXS /film/moana/.snapshot/0/ vault/tree",
+    );
+    for (before, day) in days.iter().enumerate() {
+        let now = before + 1;
+        run(&cluster, &format!("cd $other/moana; {day}; baton snapshot create moana@{now}"));
+        let expected = describe(&moana.join(format!(".snapshot/{now}")));
+        let dated = |it: &str| {
+            it.replace("monday", &before.to_string()).replace("tuesday", &now.to_string())
+        };
+        run(&cluster, &dated(&changes));
+        assert_eq!(describe(&vault.join("tree")), expected, "after {day}");
+        if now == 3 {
+            run(
+                &cluster,
+                &format!("backup; {mirror} {} rm -r /film/moana/shot010.2", dated(&restore)),
+            );
+            assert_eq!(describe(&cluster.mount(0).join("restored")), expected);
+            run(&cluster, "mkdir out; tar -C out -G -xf vault/*.tar; diff -r out vault/tree");
+        }
+    }
+}
+
+#[test]
+fn a_task_runs_in_a_directory_of_any_name() {
+    let cluster = studio("defaults");
+    let [recipe, acknowledge] = blocks("Reporting a task");
+    let task = recipe
+        .replace("/film/moana", "\"$shot\"")
+        .replace("kick frame.ass", r#"touch "$shot/$it""#);
+    let acknowledge = acknowledge.replace("/film/moana/shot010", "\"$shot\"");
+    let steps = format!(
+        r#"shot=/film/moana/$it; mkdir "$shot"; {task} {acknowledge} test -f "$other/moana/$it/$it""#
+    );
+    run(&cluster, &format!("for it in {ODD_NAMES}; do {steps}; done"));
+}
+
 #[test]
 fn a_backup_and_its_restore_give_the_same_tree() {
     let cluster = studio("defaults");

@@ -139,10 +139,31 @@ impl Comparison {
         let new_names = std::mem::take(&mut *self.new_names.lock());
         self.strays.lock().retain(|id, names| new_names.get(id).is_none_or(|new| new < names));
         self.moved_links.lock().retain(|_, names| *names > 0);
-        if self.strays.lock().is_empty() && self.moved_links.lock().is_empty() {
-            return Ok(());
+        if !(self.strays.lock().is_empty() && self.moved_links.lock().is_empty()) {
+            jobs.run(self, Job::Search { dir: volume, from: Place::FIRST_NAME }).await?;
         }
-        jobs.run(self, Job::Search { dir: volume, from: Place::FIRST_NAME }).await
+        if self.printer.lacks_the_top() {
+            self.printer.print(
+                Verb::Modified,
+                &self.stand_in_for(volume).await?,
+                Kind::Directory,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// A path by which a copying program gets the top's attributes. Any directory in it will do. Without one, the top
+    /// has all names of its files, and so can stand for itself.
+    async fn stand_in_for(&self, top: Id) -> Result<Bytes> {
+        let mut next = Some(Place::FIRST_NAME);
+        while let Some(from) = next {
+            let page = self.pair.names(top, self.pair.newer, from).await?;
+            if let Some(dir) = page.names.iter().find(|it| it.entry.id.is_directory()) {
+                return Ok(Bytes::copy_from_slice(dir.name.as_bytes()));
+            }
+            next = page.next;
+        }
+        Ok(Bytes::new())
     }
 
     async fn compare_home(&self, home: Id, from: Place, mut sought: Sought) -> Result<Vec<Job>> {
@@ -158,7 +179,7 @@ impl Comparison {
             if found.directory.is_some_and(|it| it.before != it.after)
                 && (!dir.is_striped() || self.striped.lock().insert(dir))
             {
-                self.printer.print(Verb::Modified, &path, Kind::Directory)?;
+                self.printer.print_directory(&path)?;
             }
             for Change { before, after } in
                 found.names.into_iter().filter(|it| it.before != it.after)

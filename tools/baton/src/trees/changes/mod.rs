@@ -35,7 +35,7 @@ pub struct Args {
     /// The newer one [default: the newest]
     #[arg(long, value_name = "@SNAPSHOT")]
     to: Option<String>,
-    /// Print bare paths, each with a NUL, for `rsync --from0 --files-from`: only the top of a tree that has gone, and all names of a file
+    /// Print only paths, each between ./ and a NUL, for `rsync --from0 --files-from`: only the top of a tree that has gone, and all names of a file
     #[arg(long, short = '0', conflicts_with = "json")]
     null: bool,
     #[command(flatten)]
