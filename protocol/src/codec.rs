@@ -18,6 +18,8 @@ const SEAL: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damaged {
+    #[error("it is missing")]
+    Missing,
     #[error("it is cut short")]
     Truncated,
     #[error("its checksum does not match")]

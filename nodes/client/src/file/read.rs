@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_client_core::{Excerpt, Guessed, View};
+use baton_protocol::codec::Damaged;
 use baton_protocol::{BlockId, Error as Refusal, Extent, Id, Op, Source, WINDOW, block};
 use bytes::Bytes;
 
@@ -31,7 +32,7 @@ impl Driver {
     pub fn lacks(self: &Arc<Self>, file: Id, block: BlockId) -> Error {
         let key = block.key(file);
         self.store.report_damage(&key, "it is missing");
-        Error::Store(format!("{key} is missing"))
+        Error::Damaged { key, why: Damaged::Missing }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::stage::*;
 #[test]
 fn a_writer_that_returns_after_an_hour_deletes_no_block_that_it_had_committed() {
     let settings = Settings { inline_bytes: 0, ..Settings::default() };
-    needs_with(settings, Defence::NamedBlocksAreSpared, "is missing", async |stage| {
+    needs_with(settings, Defence::NamedBlocksAreSpared, "why: Missing", async |stage| {
         let writer = stage.cluster.client_with(0, |options| options.write_through = true);
         let mut files = Vec::new();
         for text in ["scene", "cache"] {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use baton_client::{Access, Client, File, Part};
+use baton_client::{Access, Client, Error, File, Part};
+use baton_protocol::codec::Damaged;
 use baton_protocol::{AttrChange, Id, Inode, Kind, WINDOW, XattrMode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -39,6 +40,14 @@ struct Piece {
     offset: u64,
     len: usize,
     hash: blake3::Hash,
+}
+
+/// Some stores answer for an object that they have lost a part of as if they refused.
+fn is_unreadable(error: &Error) -> bool {
+    match error {
+        Error::Damaged { why, .. } => !matches!(why, Damaged::Newer(_)),
+        error => matches!(error, Error::Store(_)),
+    }
 }
 
 impl Copier {
@@ -146,9 +155,7 @@ impl Copier {
     /// An old copy may have lost a block, and is then as much in need of replacing as one that differs.
     async fn still_has(&self, copy: &File, piece: &Piece) -> Result<bool> {
         match self.has(copy, piece).await {
-            Err(error) if matches!(error.downcast_ref(), Some(baton_client::Error::Store(_))) => {
-                Ok(false)
-            }
+            Err(error) if error.downcast_ref().is_some_and(is_unreadable) => Ok(false),
             verdict => verdict,
         }
     }
@@ -167,7 +174,7 @@ impl Copier {
             let hole_ends = piece.as_ref().map_or(original.attrs.len(), |it| it.offset);
             while offset < hole_ends {
                 offset = match copy.seek_data(offset).await {
-                    Err(baton_client::Error::NoData) => hole_ends,
+                    Err(Error::NoData) => hole_ends,
                     found => found?.min(hole_ends),
                 };
                 let len = WINDOW.min(hole_ends - offset) as usize;
