@@ -54,11 +54,44 @@ pub struct Object {
     pub is_in_a_mount: bool,
     /// What was typed is a link of this machine, which leads to it.
     pub is_behind_a_link: bool,
+    /// What was typed ends as only the path of a directory can.
+    pub must_be_a_directory: bool,
+}
+
+/// `Path` passes over such an ending, and Linux does not.
+fn must_be_a_directory(typed: &Path) -> bool {
+    let typed = typed.as_os_str().as_bytes();
+    typed.ends_with(b"/") || typed.ends_with(b"/.")
+}
+
+/// Refuses `latest/` for a link that is not followed, and for a file. `kind` is that of the last name of what was typed.
+pub fn check_the_ending(typed: &Path, kind: Kind) -> Result<()> {
+    match kind {
+        _ if !must_be_a_directory(typed) => Ok(()),
+        Kind::Directory => Ok(()),
+        Kind::Symlink => bail!(
+            "{} is a symbolic link, and not a directory; give the path that it leads to, or for the link itself leave the slash out",
+            typed.display()
+        ),
+        _ => bail!("{} is not a directory; leave the slash out", typed.display()),
+    }
 }
 
 impl Object {
     /// A path that leads into one of this machine's mounts names its own cluster, unless it is spelled `baton:/path`.
     pub async fn find(target: &Target, typed: &str, purpose: Purpose) -> Result<(Dialer, Object)> {
+        let (dialer, object) = Object::by_its_names(target, typed, purpose).await?;
+        if let Some(entry) = object.entry {
+            check_the_ending(typed.as_ref(), entry.kind)?;
+        }
+        Ok((dialer, Object { must_be_a_directory: must_be_a_directory(typed.as_ref()), ..object }))
+    }
+
+    async fn by_its_names(
+        target: &Target,
+        typed: &str,
+        purpose: Purpose,
+    ) -> Result<(Dialer, Object)> {
         let (insisted, local) = (typed.strip_prefix("baton:"), PathBuf::from(typed));
         let in_a_mount = async {
             match by_linux(move || Landing::of(&local)).await? {
@@ -151,6 +184,7 @@ impl Object {
             entry: Some(Entry::ROOT),
             is_in_a_mount: false,
             is_behind_a_link: false,
+            must_be_a_directory: false,
         }
     }
 

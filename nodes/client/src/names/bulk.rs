@@ -8,25 +8,35 @@ use super::stripes::by_stripe;
 use crate::{Client, Error, Result};
 
 impl Client {
-    /// Each file appears whole or not at all. Fails if a name exists.
-    pub async fn create_many(&self, dir: Id, files: Vec<WholeFile>) -> Result<()> {
-        for (dir, files) in by_stripe(dir, files, |it| &it.name) {
-            self.create_in_batches(dir, files).await?;
+    /// [`Client::create_many`] makes all files of such a batch, or none.
+    pub fn batches_to_create(dir: Id, files: Vec<WholeFile>) -> Vec<Vec<WholeFile>> {
+        let mut batches = Vec::new();
+        for files in by_stripe(dir, files, |it| &it.name).into_values() {
+            let mut rest = files.into_iter().peekable();
+            while let Some(first) = rest.next() {
+                let (mut bytes, mut files) = (first.weight(), vec![first]);
+                while let Some(next) =
+                    rest.next_if(|it| files.len() < NAMES_MAX && bytes + it.weight() <= BYTES_MAX)
+                {
+                    bytes += next.weight();
+                    files.push(next);
+                }
+                batches.push(files);
+            }
         }
-        Ok(())
+        batches
     }
 
-    async fn create_in_batches(&self, dir: Id, files: Vec<WholeFile>) -> Result<()> {
-        let mut rest = files.into_iter().peekable();
-        while let Some(first) = rest.next() {
-            let (mut bytes, mut files) = (first.weight(), vec![first]);
-            while let Some(next) =
-                rest.next_if(|it| files.len() < NAMES_MAX && bytes + it.weight() <= BYTES_MAX)
-            {
-                bytes += next.weight();
-                files.push(next);
-            }
-            let op = Op::CreateMany { dir, files };
+    /// [`Client::unlink_many`] removes all names of such a batch, or none.
+    pub fn batches_to_unlink(dir: Id, names: Vec<(Name, Entry)>) -> Vec<Vec<(Name, Entry)>> {
+        let stripes = by_stripe(dir, names, |it| &it.0);
+        stripes.values().flat_map(|it| it.chunks(NAMES_MAX)).map(Vec::from).collect()
+    }
+
+    /// Each file appears whole or not at all. Fails if a name exists.
+    pub async fn create_many(&self, dir: Id, files: Vec<WholeFile>) -> Result<()> {
+        for files in Client::batches_to_create(dir, files) {
+            let op = Op::CreateMany { dir: dir.stripe_for(&files[0].name), files };
             self.check_permission(&op).await?;
             self.driver().ask(op).await?;
         }
@@ -35,12 +45,10 @@ impl Client {
 
     /// Only for files that were born [where they are named](Id::stripe_for). Fails with `Raced` unless each name leads to its entry.
     pub async fn unlink_many(&self, dir: Id, names: &[(Name, Entry)]) -> Result<()> {
-        for (dir, names) in by_stripe(dir, names.iter().cloned(), |it| &it.0) {
-            for names in names.chunks(NAMES_MAX) {
-                let op = Op::UnlinkMany { dir, names: names.into() };
-                self.check_permission(&op).await?;
-                self.driver().ask(op).await?;
-            }
+        for names in Client::batches_to_unlink(dir, names.into()) {
+            let op = Op::UnlinkMany { dir: dir.stripe_for(&names[0].0), names };
+            self.check_permission(&op).await?;
+            self.driver().ask(op).await?;
         }
         Ok(())
     }

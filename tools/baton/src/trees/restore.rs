@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use super::import::source::{Attrs, Data, Directory, Item, Listing, Version};
 use super::import::{self, Copying, Source, lone};
 use crate::mirror::{Address, verdict};
+use crate::object::check_the_ending;
 use crate::output::{self, Output, bytes, count, table, time};
 use crate::{schedule, snapshot};
 
@@ -31,6 +32,7 @@ const LISTED_AT_ONCE: usize = 1 << 16;
 /// nothing that the snapshot lacks.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton restore s3://vault/moana --list\n  \
+    baton volume create /moana2\n  \
     baton restore s3://vault/moana@tuesday /moana2\n  \
     baton restore s3://vault/moana /moana/shot010 --only shot010")]
 #[command(mut_arg("one_file_system", |it| it.hide(true)))]
@@ -204,6 +206,7 @@ async fn resolve(image: &Image, top: Id, path: &Path) -> Result<(Id, Option<(Id,
             .with_context(|| format!("there is no {name}; give a path from the volume's top"))?
             .id;
     }
+    check_the_ending(path, image.inode(id).await?.kind)?;
     Ok((id, named))
 }
 

@@ -14,7 +14,7 @@ use baton_protocol::{Entry, Kind, Name};
 use self::tree::{Folder, Node, Tree};
 use super::import::{self, Copying, Source, lone};
 use super::place::Place;
-use crate::object::{Object, Purpose, by_linux};
+use crate::object::{Object, Purpose, by_linux, check_the_ending};
 use crate::snapshot;
 use crate::target::Target;
 use crate::volume::Chosen;
@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
         match origin {
             Origin::Live(object) => live(&tree, &place, object).await,
-            Origin::Past(volume, path) => past(&tree, &place, &volume, &path).await,
+            Origin::Past(volume, path) => past(&tree, &place, &volume, &path, &args.source).await,
         }
     };
     let outcome = import::copy_in(source.await, &place, &args.copying, "Cloned").await;
@@ -112,7 +112,13 @@ async fn live(tree: &Arc<Tree>, place: &Place, object: Object) -> Result<Source>
 }
 
 /// It follows no symbolic link.
-async fn past(tree: &Arc<Tree>, place: &Place, volume: &Chosen, path: &Path) -> Result<Source> {
+async fn past(
+    tree: &Arc<Tree>,
+    place: &Place,
+    volume: &Chosen,
+    path: &Path,
+    typed: &str,
+) -> Result<Source> {
     let (id, of) = (volume.id()?, &volume.name);
     let steps =
         path.components().filter(|it| !matches!(it, Component::RootDir | Component::CurDir));
@@ -136,8 +142,10 @@ async fn past(tree: &Arc<Tree>, place: &Place, volume: &Chosen, path: &Path) -> 
         })?;
         last = Some((std::mem::replace(&mut node, next), name.clone()));
     }
+    let kind = tree.attr(&node).await?.kind;
+    check_the_ending(typed.as_ref(), kind)?;
     match last {
-        Some((dir, name)) if tree.attr(&node).await?.kind != Kind::Directory => {
+        Some((dir, name)) if kind != Kind::Directory => {
             lone::source(place, Folder::new(tree, dir), name, &shown)
         }
         _ => Ok(whole(tree, node, &shown)),

@@ -10,14 +10,14 @@ use baton_client::{
 };
 use baton_protocol::bulk::{Found, NAMES_MAX, Scanned};
 use baton_protocol::snapshot::DIRECTORY;
-use baton_protocol::{Extent, Id, Name, NameHash, Source, WINDOW};
+use baton_protocol::{Entry, Extent, Id, Name, NameHash, Source, WINDOW};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 
 use crate::mounts::this_machine;
-use crate::trees::import::source::{Attrs, Data, Directory, Item, Listing, Version};
+use crate::trees::import::source::{Attrs, CHANGED, Data, Directory, Item, Listing, Version};
 use crate::trees::place::Place;
 
 /// Of one directory's listed names. The import lists a few thousand ahead of its work.
@@ -235,6 +235,10 @@ impl Directory for Folder {
         Ok(self.tree.runtime.block_on(read)?.into())
     }
 
+    fn is_the_very_file(&self, file: &Item, _: u64, entry: Entry) -> Result<bool> {
+        Ok(self.live_id().is_some() && file.attrs.version.ino == entry.ino.0)
+    }
+
     fn descriptor(&self) -> Option<&OwnedFd> {
         None
     }
@@ -268,7 +272,7 @@ impl Content {
     async fn check(&self, version: Version) -> Result<()> {
         let Open::Live(file) = &self.open else { return Ok(()) };
         let now = Attrs::of(&file.attr().await?.value).version;
-        ensure!(now == version, "it changed while it was being read");
+        ensure!(now == version, CHANGED);
         Ok(file.check_readable().await?)
     }
 

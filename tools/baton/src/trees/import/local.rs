@@ -8,12 +8,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::acl::{self, Acl};
-use baton_protocol::{Kind, NEW_XATTRS_MAX, Name, NewInode, Timestamp, WINDOW, XATTR_BYTES_MAX};
+use baton_protocol::{
+    Entry, Kind, NEW_XATTRS_MAX, Name, NewInode, Timestamp, WINDOW, XATTR_BYTES_MAX,
+};
 use bytes::Bytes;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::Errno;
 
-use super::source::{Attrs, Data, Directory, Item, Listing, Version};
+use super::source::{Attrs, CHANGED, Data, Directory, Item, Listing, Touched, Version};
+use crate::landing;
 use crate::trees::place::inside;
 
 const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
@@ -21,11 +24,14 @@ const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 impl Version {
     fn of(stat: &Stat) -> Version {
         let mtime = Timestamp::clamped(stat.st_mtime, stat.st_mtime_nsec as u32);
-        Version { device: stat.st_dev, ino: stat.st_ino, size: stat.st_size as u64, mtime }
+        let stamp = Timestamp::clamped(stat.st_ctime, stat.st_ctime_nsec as u32).0 as u64;
+        Version { device: stat.st_dev, ino: stat.st_ino, size: stat.st_size as u64, mtime, stamp }
     }
 
     fn check(&self, file: &File) -> Result<()> {
-        ensure!(Version::of(&fs::fstat(file)?) == *self, "it changed while it was being read");
+        let now = Version::of(&fs::fstat(file)?);
+        ensure!(Version { stamp: self.stamp, ..now } == *self, CHANGED);
+        ensure!(now.stamp == self.stamp, Touched);
         Ok(())
     }
 }
@@ -95,6 +101,15 @@ impl Directory for OwnedFd {
         let read = file.read_exact_at(&mut data, 0);
         item.attrs.version.check(&file)?;
         Ok(read.map(|()| data)?)
+    }
+
+    fn is_the_very_file(&self, file: &Item, file_system: u64, entry: Entry) -> Result<bool> {
+        if file.attrs.version.ino != entry.ino.0 {
+            return Ok(false);
+        }
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = fs::openat(self, file.name.as_bytes(), flags, Mode::empty())?;
+        Ok(landing::identity_of(&file)?.is_some_and(|it| it.is(file_system, entry)))
     }
 
     fn descriptor(&self) -> Option<&OwnedFd> {

@@ -4,7 +4,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::{Kind, Name};
 
 use super::Source;
@@ -27,8 +27,14 @@ pub fn source(place: &Place, dir: Arc<dyn Directory>, name: Name, path: &Path) -
             path.display()
         )
     })?;
-    let path = path.parent().unwrap_or(path).into();
-    Ok(Source { top: Arc::new(Lone { dir, name, shown_as }), path, is_only_its_names: true })
+    ensure!(
+        !place.object.must_be_a_directory,
+        "{}/ can only be a directory, and {} is none; give the file's new path, without a slash at its end",
+        place.object.shown(),
+        path.display()
+    );
+    let top = Arc::new(Lone { dir, name, shown_as });
+    Ok(Source { top, path: path.into(), is_only_its_names: true })
 }
 
 impl Lone {

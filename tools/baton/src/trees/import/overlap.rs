@@ -18,9 +18,10 @@ const PART_OF_THE_SOURCE: &str = "its copy would be a part of the source, so it 
 #[derive(Clone)]
 pub struct Origin {
     /// The one that gets the copy.
-    file_system: u64,
+    pub file_system: u64,
     mount: Option<u64>,
-    is_in_batonfs: bool,
+    /// It is read through a batonfs mount.
+    pub is_in_batonfs: bool,
     /// Where the way here has entered batonfs mounts.
     entrances: Arc<Vec<Identity>>,
     /// The source's top, if that is read without a mount.

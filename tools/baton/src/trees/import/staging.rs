@@ -5,6 +5,10 @@
 //! Whoever writes, renames or removes it has a lock on it, and a client that has lost that lock can do none of these.
 //! Any other copy is whole from its birth, and has a **spare** name, which is drawn at random. A part takes
 //! such a name before it gets its attributes, so a part with a mode is never an import's.
+//!
+//! Any user can work out a part's name, make a file of that name and keep it open. So a part belongs to root until it
+//! is whole, and is born with a mark that only root can set. A credential that cannot act as root can do neither. Its
+//! parts have the owner and the group of their source, who gains nothing by forging one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +17,9 @@ use anyhow::{Context, Result, bail};
 use baton_client::{Access, Client, Error, File, RenameMode};
 use baton_protocol::{
     Entry, Error as Refusal, Id, Inode, Kind, Lock, LockKind, LockMode, Name, NameHash, NewInode,
+    XATTR_BYTES_MAX,
 };
+use bytes::Bytes;
 
 use super::source::{self, Directory};
 use crate::trees::faults::unless_gone;
@@ -22,6 +28,7 @@ use crate::trees::place::{leads_to, remove_exactly};
 const PREFIX: &str = ".baton-import-";
 const PART: &str = ".part";
 const SPARE: &str = ".new";
+const MARK: &[u8] = b"trusted.baton.part";
 const DIGITS: usize = 32;
 /// The names that one file's part can have, if others have taken the first.
 const PART_NAMES: u8 = 16;
@@ -77,7 +84,31 @@ fn is_unclaimed(part: &Inode) -> bool {
     part.kind == Kind::File && part.mode == 0 && part.nlink == 1
 }
 
+fn is_marked(xattrs: &[(Bytes, Bytes)]) -> bool {
+    xattrs.iter().any(|(name, _)| name == MARK)
+}
+
+/// Whether an import has made it, as it would now make `new`.
+fn is_genuine(part: &Inode, new: &NewInode) -> bool {
+    is_unclaimed(part)
+        && (part.uid, part.gid) == (new.uid, new.gid)
+        && is_marked(&part.xattrs) == is_marked(&new.xattrs)
+}
+
 impl Staging {
+    fn part_at_birth(&self, mut new: NewInode) -> NewInode {
+        if self.client.confined_to().is_none() {
+            let mut room = XATTR_BYTES_MAX - MARK.len();
+            new.xattrs.retain(|(name, value)| {
+                let left = room.checked_sub(name.len() + value.len()).filter(|_| name != MARK);
+                left.inspect(|left| room = *left).is_some()
+            });
+            new.xattrs.push((MARK.into(), Bytes::new()));
+            new.uid = 0;
+        }
+        NewInode { mode: 0, ..new }
+    }
+
     /// Makes the file's part, or takes over the one that an earlier import has left.
     pub async fn part(
         &self,
@@ -86,29 +117,31 @@ impl Staging {
         real_name: &[u8],
         new: NewInode,
     ) -> Result<Part> {
+        let new = self.part_at_birth(new);
         for number in 0..PART_NAMES {
             let hash = blake3::hash(&[real_name, &[number]].concat());
             let name = private_name(u128::from_le_bytes(hash.as_bytes()[..16].try_into()?), PART);
             if source::has(source, &name).await? {
                 continue;
             }
-            let new = NewInode { mode: 0, ..new.clone() };
-            let made = self.client.create_open(dir, &name, new).await;
+            let made = self.client.create_open(dir, &name, new.clone()).await;
             let is_new = made.is_ok();
             let (entry, file) = match made {
                 Ok((created, file)) => (created.entry.value, file),
                 Err(Error::Refused(Refusal::Exists)) => {
                     let entry = self.client.lookup(dir, &name).await?.value;
-                    match entry.ok_or(Error::from(Refusal::NotFound))? {
-                        it if it.kind == Kind::File => (it, self.client.open(it.id, Access::Write)),
-                        _ => continue,
+                    let entry = entry.ok_or(Error::from(Refusal::NotFound))?;
+                    // Whoever has forged one could keep its lock too.
+                    if !is_genuine(&self.client.getattr(entry.id).await?.value, &new) {
+                        continue;
                     }
+                    (entry, self.client.open(entry.id, Access::Write))
                 }
                 Err(error) => return Err(error.into()),
             };
             let part = Part { name, entry, file, is_new };
             let inode = self.lock(dir, &part).await.context(Busy)??;
-            if is_unclaimed(&inode) {
+            if is_genuine(&inode, &new) {
                 return Ok(part);
             }
         }
@@ -167,6 +200,13 @@ impl Staging {
                     continue;
                 } else if !is_part {
                     remove_exactly(&self.client, (dir, &name), entry.id).await?;
+                    continue;
+                }
+                // That of a credential with more rights stays for such a one.
+                if let Some(users) = self.client.confined_to()
+                    && unless_gone(self.client.getattr(entry.id).await)?
+                        .is_none_or(|it| !users.owns(&it.value))
+                {
                     continue;
                 }
                 let part = Part {

@@ -16,6 +16,8 @@ use crate::trees::seen::Seen;
 
 pub struct Survey {
     pub client: Client,
+    /// The one that gets the copy.
+    pub file_system: u64,
     /// By the version of the source. Their bytes have not been compared.
     pub likely_copies: Seen,
 }
@@ -40,12 +42,17 @@ impl Work for Survey {
         let scanned = unless_gone(self.client.scan(copy, after).await)?.unwrap_or_default();
         let rest = scanned.goes_on_after().map(|after| Job::List(source.clone(), copy, after));
         let (mut more, dir) = (Vec::from_iter(rest), source.clone());
-        let pairs = scanned.found.into_iter();
-        let pairs = pairs.filter_map(move |it| Some((dir.attrs(Some(&it.name)).ok()?, it)));
-        for (attrs, there) in blocking(|| Ok(Vec::from_iter(pairs))).await? {
+        let file_system = self.file_system;
+        let pairs = scanned.found.into_iter().filter_map(move |there| {
+            let item = Item { name: there.name.clone(), attrs: dir.attrs(Some(&there.name)).ok()? };
+            let is_no_copy = item.attrs.has_other_names
+                && dir.is_the_very_file(&item, file_system, there.entry).ok()?;
+            (!is_no_copy).then_some((item, there))
+        });
+        for (item, there) in blocking(|| Ok(Vec::from_iter(pairs))).await? {
+            let attrs = &item.attrs;
             if [attrs.new.kind, there.entry.kind] == [Kind::Directory; 2] {
-                let item = Box::new(Item { name: there.name, attrs });
-                more.push(Job::Enter(source.clone(), item, there.entry.id));
+                more.push(Job::Enter(source.clone(), item.into(), there.entry.id));
             } else if attrs.has_other_names
                 && unless_gone(self.client.getattr(there.entry.id).await)?
                     .is_some_and(|it| attrs.matches(&it.value))

@@ -43,8 +43,11 @@ impl Import {
             }
             lock => lock?,
         };
-        let survey =
-            Arc::new(Survey { client: self.client.clone(), likely_copies: Default::default() });
+        let survey = Arc::new(Survey {
+            client: self.client.clone(),
+            file_system: top.origin.file_system,
+            likely_copies: Default::default(),
+        });
         let first = Job::List(top.source.clone(), top.copy.id, NameHash::default());
         self.jobs.run(&survey, first).await?;
         *turn = Turn::Taken(lock.into(), survey.clone());

@@ -14,8 +14,15 @@ use crate::trees::place::remove_exactly;
 
 const DIFFERS: &str = "a file that differs from it is there already, or one that cannot be read; --replace replaces such files";
 const LINKED: &str = "a hard link of another file is there already; --replace replaces such files";
+const ITSELF: &str =
+    "a hard link of the source itself is there already; --replace replaces it by a copy";
 const SEPARATE: &str =
     "it is a hard link, and a separate file is there already; --replace replaces such files";
+
+async fn is_the_source(dir: &Dir, item: &Item, entry: Entry) -> Result<bool> {
+    let (source, item, file_system) = (dir.source.clone(), item.clone(), dir.origin.file_system);
+    blocking(move || source.is_the_very_file(&item, file_system, entry)).await
+}
 
 impl Import {
     /// `earlier` is the copy that another name of the file has got.
@@ -38,6 +45,10 @@ impl Import {
             return Ok(entry);
         }
         let old = self.inode_of(&there).await?;
+        if old.nlink > 1 && is_the_source(dir, item, entry).await? {
+            ensure!(self.rules.replace, ITSELF);
+            return self.copy(dir, item, earlier, Some(entry)).await;
+        }
         let is_same = attrs.looks_like(&old)
             && (!self.rules.checksum
                 || earlier == Some(entry)
@@ -51,7 +62,10 @@ impl Import {
         } else if is_right {
             self.counts.lock().unchanged += 1;
             return Ok(entry);
-        } else if is_same && (old.nlink == 1 || earlier == Some(entry)) {
+        } else if is_same
+            && attrs.may_be_given_to(&old)
+            && (old.nlink == 1 || earlier == Some(entry))
+        {
             // Otherwise its other names may belong to another file by now.
             let give = || self.copier.give_attrs(entry.id, &old, attrs);
             self.confinement.change(&dir.trail, give).await?;
@@ -136,7 +150,9 @@ impl Import {
         let (source, read) = (dir.source.clone(), item.clone());
         let mut whole = blocking(move || read.read_whole(&*source)).await?;
         whole.name = name.clone();
-        self.make(dir, std::slice::from_ref(item), vec![whole]).await?.remove(0)
+        let made = vec![(name.clone(), whole.data.clone())];
+        self.client.create_many(dir.copy.id, vec![whole]).await?;
+        self.read_back(dir, std::slice::from_ref(item), made).await?.remove(0)
     }
 
     /// `make` gives the copy its spare name.
