@@ -274,18 +274,18 @@ mod tests {
     }
 
     #[test]
-    fn a_touch_arrives_as_one_only_from_wire_19_on() {
+    fn a_touch_arrives_as_one() {
         use crate::{AttrChange, Id, Op};
         let change = |is_touch| Op::SetAttr {
             id: Id::ROOT,
             change: AttrChange { is_touch, ..AttrChange::default() },
         };
-        for wire in [18, 19] {
+        for wire in OLDEST_WIRE_VERSION..=WIRE_VERSION {
             let mut sent = change(true);
             sent.fit_to_wire(wire);
             let mut arrived: Op = decode(&encode(&sent)).unwrap();
             arrived.take_off_wire();
-            assert_eq!(arrived, change(wire >= 19));
+            assert_eq!(arrived, change(true));
         }
     }
 

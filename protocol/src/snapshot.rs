@@ -135,7 +135,7 @@ pub enum PastRead {
     Names { after: NameHash },
     /// [`Past::Layout`], or [`Past::Searched`]. `searched` is zero unless the last answer gave it.
     Layout { offset: u64, len: u64, searched: u64 },
-    /// [`Past::Changes`]. The snapshot need not have the id, but the older one must still exist too. From wire 19.
+    /// [`Past::Changes`]. The snapshot need not have the id, but the older one must still exist too.
     Changes(Question),
 }
 

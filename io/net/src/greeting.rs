@@ -133,7 +133,7 @@ pub enum Welcome {
     Revoked,
     Echo(Vec<u8>),
     Expired,
-    /// From wire 19, the answer to a survey while these servers say that they are overloaded.
+    /// The answer to a survey while these servers say that they are overloaded.
     Overloaded {
         cluster: Cluster,
         servers: Vec<ShardId>,

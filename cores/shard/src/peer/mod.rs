@@ -75,7 +75,7 @@ pub enum Message {
         dir: Id,
         sessions: Vec<SessionId>,
     },
-    /// The sender's time of day. It is sent only while a volume is recorded, and so from wire 20 on.
+    /// The sender's time of day. It is sent only while a volume is recorded.
     Clock(baton_protocol::Timestamp),
 }
 

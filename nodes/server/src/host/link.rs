@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_net::Connection;
 use baton_net::greeting::Peer;
-use baton_protocol::message::{Fact, Reply, ToClient, ToShard};
+use baton_protocol::message::{Reply, ToClient, ToShard};
 use baton_protocol::{Holdings, Op, Seq, SessionId, Tick};
 use baton_shard::{LinkId, Shard};
 use parking_lot::Mutex;
@@ -153,18 +153,7 @@ impl Link {
 
     /// Holds the message back until the link is flushed. If it answers the request that is being
     /// timed, returns how long that took.
-    pub fn queue(&mut self, mut message: ToClient, now: Tick) -> Option<Duration> {
-        if let (ToClient::Reply(reply), ..19) = (&mut message, self.peer.wire) {
-            reply.facts.retain(|it| !matches!(it, Fact::Incomplete { .. }));
-        }
-        if let (ToClient::Reply(reply), ..20) = (&mut message, self.peer.wire) {
-            reply.facts.retain(|it| !matches!(it, Fact::Inode { id, .. } if id.is_striped()));
-        }
-        if let (ToClient::NeverRan, ..19) | (ToClient::Crowded | ToClient::Busy, ..20) =
-            (&message, self.peer.wire)
-        {
-            return None;
-        }
+    pub fn queue(&mut self, message: ToClient, now: Tick) -> Option<Duration> {
         let answered = match message {
             ToClient::Reply(Reply { seq, .. })
             | ToClient::Redirect { seq, .. }

@@ -49,9 +49,9 @@ pub enum Gossip {
     Linkable { server: ShardId },
     /// The sender will say no more, so its silence need not be waited out.
     Farewell { from: ShardId },
-    /// From wire 19, with each heartbeat while crowds wait at the sender and callers still get in.
+    /// With each heartbeat while crowds wait at the sender and callers still get in.
     Overloaded { from: ShardId },
-    /// From wire 20, each second: how much of the processor time that it wants the sender's machine gets.
+    /// Each second: how much of the processor time that it wants the sender's machine gets.
     Speed { from: ShardId, percent: u8 },
 }
 
