@@ -75,3 +75,24 @@ fn new_inodes_inherit_the_default_acl_and_the_group_of_a_setgid_directory() {
         assert_eq!((made.mode() & 0o7777, made.gid()), (mode, 500), "{name}");
     }
 }
+
+/// Linux judges `fchmod` by the owner that it remembers.
+#[test]
+fn a_new_owner_can_use_a_descriptor_that_a_mount_had_open() {
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    let clients = Clients::of(&cluster);
+    let client = clients.client();
+    for number in 0..30 {
+        let (name, path) = (number.to_string(), cluster.mount(0).join(number.to_string()));
+        fs::write(&path, "frame").and_then(|()| chown(&path, Some(1000), Some(1000))).unwrap();
+        let file = fs::File::open(path).unwrap();
+        assert_eq!(file.metadata().unwrap().uid(), 1000);
+        let change = AttrChange { uid: Some(1001), ..AttrChange::default() };
+        clients.run(client.paths().setattr(name, change));
+        let as_the_new_owner = move || {
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(1001)).unwrap();
+            file.set_permissions(fs::Permissions::from_mode(0o600))
+        };
+        std::thread::spawn(as_the_new_owner).join().unwrap().unwrap();
+    }
+}

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome};
 
 use super::stripes;
+use futures::future::OptionFuture;
+
 use crate::{Attr, Client, DirPage, Error, Leased, Result};
 
 fn attr_after_a_change(attr: Result<Leased<Attr>>) -> Result<Option<Leased<Attr>>> {
@@ -209,11 +211,19 @@ impl Client {
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let op = Op::SetAttr { id, change: change.clone() };
         self.check_permission(&op).await?;
+        // A mount tells the others by itself, since it knows the name by which they may reach the inode.
+        let before = self.cached_attr(id).filter(|it| !it.valid_for.is_zero()).map(|it| it.value);
+        let may_change_hands = !self.has_upper_cache()
+            && (change.uid.is_some_and(|uid| before.as_ref().is_none_or(|it| it.uid != uid))
+                || change.gid.is_some_and(|gid| before.as_ref().is_none_or(|it| it.gid != gid)));
+        let shown = OptionFuture::from(may_change_hands.then(|| self.show_new_owner(id, None)));
         if id.is_striped() {
             Box::pin(self.set_attr_of_stripes(id, &change)).await?;
+            Box::pin(shown).await;
             return attr_after_a_change(Box::pin(self.stat_stripes(id)).await);
         }
         let answer = self.driver().ask(op).await?;
+        Box::pin(shown).await;
         if change.size.is_some() && !self.has_upper_cache() {
             self.let_others_catch_up(id).await.map_err(Error::after_a_change)?;
         }
