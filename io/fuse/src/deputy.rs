@@ -2,7 +2,7 @@
 //!
 //! Mappings, `sendfile` and their like use cached pages and consult no timeout. So we keep a table, in memory
 //! that the **deputy** shares, of when the gate must be shut and each file's pages are due to go. While we
-//! give signs of life it waits a little longer, since its table may be behind.
+//! give signs of life it drops only those that we have found to be due, since its table may be behind.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -30,10 +30,10 @@ const REST_MAX: Duration = Duration::from_millis(900);
 const FILES_MAX: usize = 1 << 20;
 const NEVER: u64 = u64::MAX;
 
-/// A file's node, when its pages are due, its [`Cached`], and when they are due although we give signs of life.
-type Entry = [AtomicU64; 6];
+/// A file's node, when its pages are due, and its [`Cached`].
+type Entry = [AtomicU64; 5];
 
-fn file_of([node, _, size, bytes, is_urgent, _]: &Entry) -> (NodeId, Cached) {
+fn file_of([node, _, size, bytes, is_urgent]: &Entry) -> (NodeId, Cached) {
     let [node, size, bytes, is_urgent] = [node, size, bytes, is_urgent].map(|it| it.load(SeqCst));
     (NodeId(node), Cached { size, bytes, is_urgent: is_urgent != 0 })
 }
@@ -54,7 +54,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub(crate) fn new(custody: Custody) -> io::Result<Table> {
-        let (head, rest) = sys::shared_words::<AtomicU64>(3 + 6 * FILES_MAX)?.split_at(3);
+        let (head, rest) = sys::shared_words::<AtomicU64>(3 + 5 * FILES_MAX)?.split_at(3);
         head[2].store(NEVER, SeqCst);
         Ok(Table {
             last_sign: &head[0],
@@ -111,6 +111,9 @@ fn next_look() -> u64 {
 }
 
 impl Deputy {
+    /// The pages are due whether or not we give signs of life.
+    pub const AT_ONCE: u64 = 0;
+
     pub(crate) fn of(table: Table) -> Deputy {
         Deputy { table, free: Vec::new() }
     }
@@ -153,14 +156,13 @@ impl Deputy {
         Some(Post(at))
     }
 
-    /// When the drop must begin if we stand still, and when in any case, in nanoseconds since the machine's start.
-    pub fn plan(&self, post: &Post, plan: Option<([u64; 2], Cached)>) {
-        let [_, its_due, size, bytes, is_urgent, its_latest] = &self.table.entries[post.0];
-        let Some(([due, latest], cached)) = plan else { return its_due.store(NEVER, SeqCst) };
+    /// When the drop must begin if we stand still, in nanoseconds since the machine's start, or [`Deputy::AT_ONCE`].
+    pub fn plan(&self, post: &Post, plan: Option<(u64, Cached)>) {
+        let [_, its_due, size, bytes, is_urgent] = &self.table.entries[post.0];
+        let Some((due, cached)) = plan else { return its_due.store(NEVER, SeqCst) };
         size.store(cached.size, SeqCst);
         bytes.store(cached.bytes, SeqCst);
         is_urgent.store(cached.is_urgent.into(), SeqCst);
-        its_latest.store(latest, SeqCst);
         its_due.store(due, SeqCst);
     }
 
@@ -221,10 +223,10 @@ fn serve(table: Table, drops: &mut Drops, [connection, gate @ ..]: [BorrowedFd; 
         if std::mem::replace(&mut was_silent, is_silent) && !is_silent {
             drops.forget_parts();
         }
-        for entry @ [_, due, .., latest] in table.in_use() {
+        let horizon = if is_silent { now } else { Deputy::AT_ONCE };
+        for entry @ [_, due, ..] in table.in_use() {
             let was_due = due.load(SeqCst);
-            if was_due <= now
-                && (is_silent || latest.load(SeqCst) <= now)
+            if was_due <= horizon
                 && let (node, cached) = file_of(entry)
                 && drops.begin(node, cached)
             {

@@ -171,9 +171,11 @@ impl Files {
             };
             let cached = |size| Cached { size, bytes, is_urgent: term == Term::ReadLease };
             is_due = due <= now() + *lead;
-            // We may be cut off, and too slow to plan again in time.
-            let latest = due.earlier_by(*lead / 2).max(since + *lead * 2);
-            let due = [due.earlier_by(*lead).0, latest.0];
+            // We may be cut off or slow, and the deputy uses every core.
+            let due = match is_due && since + *lead <= now() {
+                true => Deputy::AT_ONCE,
+                false => due.earlier_by(*lead).0.max(Deputy::AT_ONCE + 1),
+            };
             deputy.plan(post, size.map(|size| (due, cached(size))));
         }
         posts.insert(node, Plan { id, post, lasts_until, since, is_due });
