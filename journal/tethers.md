@@ -47,3 +47,7 @@ The 20,000 files took 4 µs each to drop, and 75 µs before. The rows of 50,000 
   That is the speed of one idle core. The tasks may wait for the file's own locks, or only for the busy machine, where a single drop made 1.8 GiB a second. A render node is busy too. So the limits count on 2 GiB a second, however many cores there are. The tasks remain, for many files and for drops that stop.
 - **At first a file beyond the long limit lost all of its pages.** A plain read of a file of 100 GiB would then have held every fetch of the mount up for 6 s, again and again. Hence the regions.
 - **A live mount's order to its deputy could have come with any `open`** whose lease was about to lapse, and dropped a warm cache. So a file gets *R*/8 for its renewal, and the open of a large one waits for that.
+
+## What is left
+A mount that is both cut off and starved orders its drops late, because the deputy leaves a living mount's plans alone. With 50,000 files it was in time by only 0.07 s. That is W22.
+The history has a change by which the deputy acts on an overdue plan in any case. It is reverted, since it has never run, and may drop the pages of a mount that is only slow.
