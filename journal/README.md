@@ -21,6 +21,9 @@ An entry tells what was so when it was written, and older entries use older name
 | [Keepers under load](keepers-as-the-default.md) | Slow members, appends that overlap, and what the simulator found |
 | [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
 | [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
+| [Tethers](tethers.md) | Pages that take longer to drop than a read lease |
+| [Timers](timers.md) | Every wait that ends by a timer, and what it then answers |
+| [Knowing callers before the handshake](knowing-callers-before-the-handshake.md) | How a full server lets mounts with claims in |
 | [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
 | [Old nodes](old-nodes.md) | Telling what came before an expiry, and who has been killed, without watching threads |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
@@ -56,6 +59,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Events](events.md) | Who did that, what is new, and slowing a client |
 | [Copies](copies.md) | `clone` and `cp` without the bytes, and why no block is shared |
 | [Mirrors](mirrors.md) | Finding what has changed between two snapshots, and a copy that stands alone |
+| [Mirrors that are whole](whole-mirrors.md) | Success as a fact about the target, and knowing where a mirror has been |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The client's layers](client-layers.md) | How its circles of imports ended, and why the mount did not shrink |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
