@@ -357,16 +357,10 @@ class Judge:
             self.hold("P30", shown[key] == made or not made and len(shown[key]) == 1 and shown[key][0] in maybe, "events differ from the changes", key, shown[key], calls)
         inode = {e.get("path"): e["inode"] for e in self.record.events if e["event"] == "create"}
         finished = Counter(e["inode"] for e in self.record.events if e["event"] == "write")
-        fleeting = set()
-        for renames in grouped((c for c in self.op["put"] if "old" in c), "new").values():
-            fleeting |= {a["old"] for a, b in zip(renames, renames[1:]) if b["t0"] < a["t1"] + 0.5}
         for c in fine(self.op["close"]):
             if "finishes" in c and not self.loss(c["m"], c["opened"], c["t1"] + RISK):
                 count = finished[inode.get("/v/" + c["finishes"])]
-                if not count and c["finishes"] in fleeting:
-                    self.conceded["no `write` event for a frame that was replaced within half a second"] += 1
-                else:
-                    self.hold("P30", count == 1, "a finished frame has not one `write` event", c)
+                self.hold("P30", count == 1, "a finished frame has not one `write` event", c)
         story = lambda e: (e["time"], e["event"], e["inode"], e.get("path"))
         followed = {story(e) for e in self.record.followed}
         first, last = self.record.followed[0]["time"], self.record.followed[-1]["time"]

@@ -57,8 +57,9 @@ pub fn expire_hold(
             draft.change.edits.push(Edit::Orphan { id, is_orphan: true });
         }
         clients.commit(cx, draft.seal(cx)?, session, |_| None)?;
-        if may_have_written {
-            report_abandoned(cx, clients, id, Principal { credential, session });
+        if may_have_written && !id.is_directory() {
+            let actor = clients.sessions.actor(cx, Principal { credential, session }, None);
+            events::add(cx, id, actor, Action::Abandon { file: id });
         }
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, session), |rest| rest.heard = heard);
@@ -81,17 +82,9 @@ pub fn expire_hold(
     Ok(())
 }
 
-/// The writer's grant has just been ended without its asking.
-fn report_abandoned(cx: &mut Context, clients: &Clients, id: Id, writer: Principal) {
-    if !id.is_directory() && !cx.state.own.orphans.contains_key(&id) {
-        let actor = clients.sessions.actor(cx, writer, None);
-        events::add(cx, id, actor, Action::Abandon { file: id });
-    }
-}
-
 /// Lets the grant of a silent writer of `id` lapse if it has marked nothing, so that the `asker` can have pages as soon
 /// as it could read. The hold and its locks stay, and the writer has not expired. It can buffer nothing before it has
-/// sent a mark, and the answer to that, or to a flush, tells it.
+/// sent a mark, and the answer to that, or to a flush, tells it. Its writing has not ended, so that has no event yet.
 pub fn end_idle_grant(
     cx: &mut Context,
     cache: &Cache,
@@ -104,12 +97,11 @@ pub fn end_idle_grant(
         && hold.is_idle()
         && clients.liveness.is_silent(cx, &clients.sessions, id, writer)
     {
-        let (mut draft, heard, credential) = (Draft::of(cx, cache), hold.heard, hold.credential);
+        let (mut draft, heard) = (Draft::of(cx, cache), hold.heard);
         draft.end(Cap::Inode(id));
         let rest = Hold { grant: Some(Grant::LAPSED), truncated_to: None, ..hold.clone() };
         draft.set_hold(id, writer, Some(rest));
         clients.commit(cx, draft.seal(cx)?, writer, |_| None)?;
-        report_abandoned(cx, clients, id, Principal { credential, session: writer });
         // That edit is no renewal.
         cx.clocks_mut().holds.adjust((id, writer), |rest| rest.heard = heard);
     }

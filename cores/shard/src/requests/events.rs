@@ -77,8 +77,9 @@ impl Handler<'_> {
                     .map(|(name, entry)| Action::Remove { at: dentry(*dir, name), entry: *entry }),
             ),
             _ if let Some(action) = events::action_of(op) => actions.push(action),
-            _ if own.orphans.contains_key(&id) => {}
-            (&Op::SetAttr { change: AttrChange { size: Some(size), .. }, .. }, _) => {
+            (&Op::SetAttr { change: AttrChange { size: Some(size), .. }, .. }, _)
+                if !own.orphans.contains_key(&id) =>
+            {
                 actions.push(Action::Truncate { file: id, size });
             }
             _ => actions.extend(end_of_writing),

@@ -66,6 +66,8 @@ pub struct Report {
     pub from: Option<Vec<Name>>,
     /// The rename has removed what had the new name.
     pub replaces: bool,
+    /// The file had no name any more when its writing ended. The path is that of its last.
+    pub is_removed: bool,
     /// After a truncate.
     pub size: Option<u64>,
 }

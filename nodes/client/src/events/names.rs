@@ -4,8 +4,10 @@ use baton_protocol::events::{Action, Dentry};
 use baton_protocol::{Id, Name};
 use rustc_hash::FxHashMap;
 
-/// At least so many names of files are remembered, and at most twice as many.
+/// The names of at least so many files are remembered, and of at most twice as many.
 pub const FILES_KEPT: usize = 1 << 17;
+/// No more names of one file are remembered. The others are sought when they are needed.
+const NAMES_KEPT: usize = 16;
 
 /// An inode loses a name, gains one, or both.
 #[derive(Clone, Copy)]
@@ -46,29 +48,78 @@ pub fn unnamed_file(action: &Action) -> Option<Id> {
     }
 }
 
-/// One name of each file that has lately been seen. Two of these that are told the same know the same.
+/// Which of a file's names are known.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Known {
+    #[default]
+    Some,
+    /// All that are at or below the paths that were asked for.
+    Wanted,
+    All,
+}
+
+/// The names of one file.
+#[derive(Clone, Default)]
+pub struct Names {
+    pub present: Vec<Dentry>,
+    /// The last that was removed.
+    pub last: Option<Dentry>,
+    pub known: Known,
+}
+
+impl Names {
+    pub fn follow(&mut self, Renaming { old, new, .. }: Renaming) {
+        self.present.retain(|it| Some(it) != old && Some(it) != new);
+        match new {
+            Some(new) => {
+                self.present.reserve_exact(1);
+                self.present.push(new.clone());
+            }
+            None => self.last = old.cloned(),
+        }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.present.is_empty() && self.known == Known::All
+    }
+
+    pub fn directories(&self) -> impl Iterator<Item = Id> {
+        self.present.iter().chain(&self.last).map(|it| it.dir)
+    }
+}
+
+/// The names of the files that have lately been seen. Two of these that are told the same know the same.
 #[derive(Default)]
 pub struct FileNames {
-    newer: FxHashMap<Id, Dentry>,
-    older: FxHashMap<Id, Dentry>,
+    newer: FxHashMap<Id, Names>,
+    older: FxHashMap<Id, Names>,
 }
 
 impl FileNames {
-    pub fn get(&self, file: Id) -> Option<&Dentry> {
+    pub fn get(&self, file: Id) -> Option<&Names> {
         self.newer.get(&file).or_else(|| self.older.get(&file))
     }
 
-    pub fn follow(&mut self, Renaming { id, old, new }: Renaming) {
-        if id.is_directory() || self.get(id).is_some_and(|known| Some(known) != old) {
-            return;
+    pub fn follow(&mut self, action: &Action) {
+        for renaming in renamings(action).filter(|it| !it.id.is_directory()) {
+            self.take(renaming, matches!(action, Action::Create { .. }));
         }
-        self.older.remove(&id);
-        match new {
-            Some(new) => drop(self.newer.insert(id, new.clone())),
-            None => drop(self.newer.remove(&id)),
-        }
+    }
+
+    /// With `is_alone`, the new name is the only one that the file has.
+    pub fn take(&mut self, renaming: Renaming, is_alone: bool) {
         if self.newer.len() >= FILES_KEPT {
             self.older = std::mem::take(&mut self.newer);
+        }
+        let older = || self.older.remove(&renaming.id).unwrap_or_default();
+        let names = self.newer.entry(renaming.id).or_insert_with(older);
+        if is_alone {
+            *names = Names { known: Known::All, ..Names::default() };
+        }
+        names.follow(renaming);
+        if names.present.len() > NAMES_KEPT {
+            names.present.pop();
+            names.known = Known::Some;
         }
     }
 }

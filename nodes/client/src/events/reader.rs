@@ -1,15 +1,15 @@
-//! Reports the events at and below one path.
+//! Reports the events at and below some paths.
 
 use std::collections::BTreeSet;
 
-use baton_protocol::events::{Action, Cursor, Dentry, Event, Position, Question, Summary};
-use baton_protocol::{Entry, Ino, Kind, Name, ShardId, Timestamp};
+use baton_protocol::events::{Action, Cursor, Event, Position, Question, Summary};
+use baton_protocol::{Entry, Id, Ino, Kind, Name, ShardId, Timestamp};
 use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 
 use super::merge::Merge;
-use super::names::{DirNames, FileNames, Renaming, renamings};
-use super::survey::{Naming, Survey};
+use super::names::{DirNames, FileNames, Known, Names, Renaming, renamings, unnamed_file};
+use super::survey::{Sighting, Survey};
 use super::{EventError, Report, Result, Streams, Verb, newest};
 
 /// With the names of more directories than this, a round begins with none.
@@ -27,7 +27,7 @@ pub enum Start {
 pub struct Reader {
     streams: Streams,
     /// From the top of the volume.
-    path: Vec<Name>,
+    paths: Vec<Vec<Name>>,
     verbs: BTreeSet<Verb>,
     /// As of the start of the round.
     cursor: Cursor,
@@ -46,8 +46,10 @@ struct Round {
     merge: Merge,
     /// How many of its events have been passed.
     place: u64,
-    namings: FxHashMap<u64, Naming>,
-    spare: Vec<(baton_protocol::Id, Dentry)>,
+    /// The names of the files that were sought: by the place from which they hold, and from there on by the file.
+    found: FxHashMap<u64, Names>,
+    files: FxHashMap<Id, Names>,
+    spare: Vec<Sighting>,
 }
 
 fn verb_of(action: &Action) -> Verb {
@@ -64,11 +66,11 @@ fn verb_of(action: &Action) -> Verb {
 }
 
 impl Streams {
-    /// It reports the events with these verbs whose paths were at or below `path` at their time, and the renames
+    /// It reports the events with these verbs whose paths were at or below one of `paths` at their time, and the renames
     /// and removals of the directories above.
     pub async fn reader(
         &self,
-        path: Vec<Name>,
+        paths: Vec<Vec<Name>>,
         verbs: BTreeSet<Verb>,
         start: Start,
     ) -> Result<Reader> {
@@ -101,7 +103,7 @@ impl Streams {
         let (streams, shards) = (self.clone(), summaries.len());
         let reader = Reader {
             streams,
-            path,
+            paths,
             verbs,
             cursor,
             shards,
@@ -148,24 +150,25 @@ impl Reader {
         while let Some(round) = &mut self.round
             && let Some(event) = round.merge.next().await?
         {
-            let naming = round.namings.remove(&round.place);
+            round.files.extend(unnamed_file(&event.action).zip(round.found.remove(&round.place)));
             round.place += 1;
-            let report = self.report(&event, naming);
             for renaming in renamings(&event.action) {
-                self.dirs.follow(renaming);
-                if self.names_files {
-                    self.files.follow(renaming);
-                }
+                round.files.entry(renaming.id).and_modify(|it| it.follow(renaming));
+            }
+            let report = self.report(&event);
+            renamings(&event.action).for_each(|it| self.dirs.follow(it));
+            if self.names_files {
+                self.files.follow(&event.action);
             }
             if report.is_some() {
                 return Ok(report);
             }
         }
         self.cursor = self.cursor();
-        for (id, name) in self.round.take().iter().flat_map(|it| &it.spare) {
+        for Sighting { id, name, links } in self.round.take().iter().flat_map(|it| &it.spare) {
             let found = Renaming { id: *id, old: None, new: Some(name) };
-            self.surveyed.follow(found);
-            self.files.follow(found);
+            self.surveyed.take(found, *links == Some(1));
+            self.files.take(found, *links == Some(1));
         }
         Ok(None)
     }
@@ -214,18 +217,20 @@ impl Reader {
         }
         // One shard may have answered before another's event was caused by one of its own.
         merge.end_at(&self.ends().await?);
-        let (mut survey, mut place) = (Survey::default(), 0);
+        let (mut survey, mut place) = (Survey::of(&self.paths), 0);
         while !merge.has_reached(&goal)
             && let Some(Event { action, .. }) = merge.next().await?
         {
             let is_wanted = self.verbs.contains(&verb_of(&action));
             survey.note((place, &action), is_wanted, &self.surveyed, &mut self.dirs);
-            renamings(&action).filter(|_| self.names_files).for_each(|it| self.surveyed.follow(it));
+            if self.names_files {
+                self.surveyed.follow(&action);
+            }
             place += 1;
         }
         let ends = Vec::from_iter(merge.positions());
         while survey
-            .search(&self.streams.client, &self.dirs, (self.streams.volume, &self.path))
+            .search(&self.streams.client, &self.dirs, (self.streams.volume, &self.paths))
             .await?
         {
             merge.end_at(&self.ends().await?);
@@ -236,23 +241,48 @@ impl Reader {
         }
         merge.rewind(&self.cursor);
         merge.end_at(&ends);
-        Ok(Some(Round { merge, place: 0, namings: survey.namings, spare: survey.spare }))
+        let (found, spare) = survey.findings();
+        Ok(Some(Round { merge, place: 0, found, files: FxHashMap::default(), spare }))
     }
 
-    fn report(
-        &self,
-        Event { time, actor, action }: &Event,
-        naming: Option<Naming>,
-    ) -> Option<Report> {
+    /// A path that could not be found may.
+    fn concerns(&self, path: &Option<Vec<&Name>>, may_be_above: bool) -> bool {
+        let is_at = |path: &[&Name], top: &[Name]| {
+            (may_be_above || path.len() >= top.len()) && path.iter().zip(top).all(|(a, b)| *a == b)
+        };
+        path.as_ref().is_none_or(|path| self.paths.iter().any(|top| is_at(path, top)))
+    }
+
+    /// The path by which to show a file, and whether it has been removed. `None` if it is known to be elsewhere.
+    fn path_of(&self, file: Id) -> Option<(Option<Vec<&Name>>, bool)> {
+        let sought = self.round.as_ref().and_then(|it| it.files.get(&file));
+        let Some(names) = sought.or_else(|| self.files.get(file)) else {
+            return Some((None, false));
+        };
+        if names.is_removed() {
+            return Some((names.last.as_ref().and_then(|it| self.dirs.path(it)), true));
+        }
+        let mut may_be_here = names.known == Known::Some;
+        for name in &names.present {
+            match self.dirs.path(name) {
+                None => may_be_here = true,
+                path if self.concerns(&path, false) => return Some((path, false)),
+                _ => {}
+            }
+        }
+        may_be_here.then_some((None, false))
+    }
+
+    fn report(&self, Event { time, actor, action }: &Event) -> Option<Report> {
         let verb = Some(verb_of(action)).filter(|it| self.verbs.contains(it))?;
-        let (mut from, mut replaces, mut size) = (None, false, None);
-        let (at, entry) = match action {
+        let (mut from, mut replaces, mut size, mut is_removed) = (None, false, None, false);
+        let (path, entry) = match action {
             Action::Create { at, entry }
             | Action::Link { at, entry }
-            | Action::Remove { at, entry } => (Some(at), *entry),
+            | Action::Remove { at, entry } => (self.dirs.path(at), *entry),
             Action::Rename { from: old, to, entry, replaced, is_exchange } => {
-                (from, replaces) = (Some(old), replaced.is_some() && !is_exchange);
-                (Some(to), *entry)
+                (from, replaces) = (Some(self.dirs.path(old)), replaced.is_some() && !is_exchange);
+                (self.dirs.path(to), *entry)
             }
             &(Action::Write { file }
             | Action::Abandon { file }
@@ -260,23 +290,13 @@ impl Reader {
                 if let Action::Truncate { size: to, .. } = action {
                     size = Some(*to);
                 }
-                let at = match &naming {
-                    Some(Naming::Is(at)) => Some(at),
-                    Some(Naming::Elsewhere) => return None,
-                    None => self.files.get(file),
-                };
-                (at, Entry { id: file, ino: Ino(file.serial()), kind: Kind::File })
+                let path;
+                (path, is_removed) = self.path_of(file)?;
+                (path, Entry { id: file, ino: Ino(file.serial()), kind: Kind::File })
             }
         };
-        let (path, from) =
-            (at.and_then(|it| self.dirs.path(it)), from.map(|it| self.dirs.path(it)));
         let may_be_above = matches!(verb, Verb::Rename | Verb::Exchange | Verb::Remove);
-        let concerns = |path: &Option<Vec<&Name>>| {
-            path.as_ref().is_none_or(|path| {
-                (may_be_above || path.len() >= self.path.len())
-                    && path.iter().zip(&self.path).all(|(a, b)| *a == b)
-            })
-        };
+        let concerns = |path: &Option<Vec<&Name>>| self.concerns(path, may_be_above);
         let owned = |path: Option<Vec<&Name>>| path.map(|it| it.into_iter().cloned().collect());
         (concerns(&path) || from.as_ref().is_some_and(concerns)).then(|| Report {
             time: *time,
@@ -288,6 +308,7 @@ impl Reader {
             path: owned(path),
             from: from.and_then(owned),
             replaces,
+            is_removed,
             size,
         })
     }

@@ -61,12 +61,13 @@ pub fn match_calls(history: &History, volume: Id, reports: &[Report]) -> Verdict
 
 /// No file is called written while a writer is in the middle of it, and each that was written has an event later.
 /// Only an expiry, or a store that says no, excuses an `Abandon` in the place of that `Write`.
-/// All clients must have closed their files, or expired. `tree` is what is left in the end.
-pub fn match_writes(history: &History, tree: &Tree, reports: &[Report]) -> Verdict {
+/// All clients must have closed their files, or expired.
+pub fn match_writes(history: &History, volume: Id, reports: &[Report]) -> Verdict {
     let writes =
         history.calls.iter().filter(|it| matches!(it.ask, Ask::Write { .. } | Ask::Append { .. }));
     let mut by_handle = BTreeMap::<_, Vec<&Call>>::new();
-    for call in writes.filter(|it| it.succeeded()) {
+    let is_ours = |call: &Call| call.ask.file().and_then(|it| it.volume()) == Some(volume);
+    for call in writes.filter(|it| it.succeeded() && is_ours(it)) {
         by_handle.entry((call.client, call.ask.handle())).or_default().push(call);
     }
     for ((client, _), calls) in by_handle {
@@ -87,7 +88,7 @@ pub fn match_writes(history: &History, tree: &Tree, reports: &[Report]) -> Verdi
             Verb::Write => true_time(it.time) > last.start,
             _ => may_be_cut_short && true_time(it.time) > first_end.min(last.start),
         };
-        if tree.values().any(|it| Some(*it) == file) && !ends.any(is_its_end) {
+        if !ends.any(is_its_end) {
             return Err(format!("an event is missing after {last}"));
         }
     }
@@ -125,7 +126,10 @@ pub fn replay(tree: &mut Tree, report: &Report) -> Verdict {
             put(tree, path, there);
             put(tree, from, back);
         }
-        (Verb::Write | Verb::Abandon | Verb::Truncate, _) if found == Some(report.id) => {}
+        (Verb::Write | Verb::Abandon, _)
+            if report.is_removed && !tree.values().any(|it| *it == report.id) => {}
+        (Verb::Write | Verb::Abandon | Verb::Truncate, _)
+            if !report.is_removed && found == Some(report.id) => {}
         _ => return unfit(),
     }
     Ok(())

@@ -46,7 +46,7 @@ impl Follower {
         let verbs =
             BTreeSet::from([Create, Link, Remove, Rename, Exchange, Write, Abandon, Truncate]);
         let start = self.cursor.clone().map_or(Start::Since(Timestamp(0)), Start::After);
-        let mut reader = self.streams.reader(self.path.clone(), verbs, start).await?;
+        let mut reader = self.streams.reader(vec![self.path.clone()], verbs, start).await?;
         for _ in 0..rounds {
             while let Some(report) = reader.next().await? {
                 self.reports.push(report);
@@ -163,7 +163,7 @@ impl Chronicle {
         }
         let history = self.cluster.history.borrow();
         match_calls(&history, self.volume, &all)?;
-        match_writes(&history, &tree, &all)?;
+        match_writes(&history, self.volume, &all)?;
         let mut replayed = Tree::new();
         all.iter().try_for_each(|it| replay(&mut replayed, it))?;
         if replayed != tree {
@@ -209,8 +209,8 @@ fn has_the_same(all: &[Report], follower: &Follower) -> Verdict {
     }
 }
 
-/// A follower has been shown each event of its path once, and nothing else. A file with several names may be shown
-/// by any of them, and so be left out.
+/// A follower has been shown each event of its path once, and nothing else. A file with several names is shown by
+/// one that is there. One that was removed before the follower last resumed may be shown without a path.
 fn has_its_share(all: &[Report], follower: &Follower) -> Verdict {
     let (top, mut shown, mut tree) = (&follower.path, follower.reports.clone(), Tree::new());
     for report in all {
@@ -218,6 +218,10 @@ fn has_its_share(all: &[Report], follower: &Follower) -> Verdict {
             Vec::from_iter(tree.iter().filter(|(_, id)| **id == report.id).map(|(path, _)| path));
         let is_same = |it: &Report| match report.verb <= Verb::Exchange {
             true => it == report,
+            false if report.is_removed => {
+                it == report && report.path.iter().all(|it| it.starts_with(top))
+                    || *it == Report { path: None, ..report.clone() }
+            }
             false => {
                 it.path.as_ref().is_some_and(|it| names.contains(&it) && it.starts_with(top))
                     && *report == Report { path: report.path.clone(), ..it.clone() }
@@ -229,7 +233,8 @@ fn has_its_share(all: &[Report], follower: &Follower) -> Verdict {
             Verb::Remove | Verb::Rename | Verb::Exchange => {
                 paths.any(|it| it.starts_with(top) || top.starts_with(it))
             }
-            _ => names.iter().all(|it| it.starts_with(top)),
+            _ if report.is_removed => paths.any(|it| it.starts_with(top)),
+            _ => names.iter().any(|it| it.starts_with(top)),
         };
         match shown.iter().position(is_same) {
             Some(at) if is_due || report.verb > Verb::Exchange => drop(shown.remove(at)),

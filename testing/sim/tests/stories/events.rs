@@ -63,6 +63,7 @@ fn random_runs_give_each_change_one_event_and_each_follower_its_share() {
 
 #[cfg(debug_assertions)]
 mod defences {
+    use baton_protocol::bulk::Wanted;
     use baton_protocol::events::{Question, Recording};
     use baton_protocol::message::ToShard;
     use baton_protocol::sabotage::Defence;
@@ -150,12 +151,12 @@ mod defences {
             operator.open(file, Access::Write).append(1).await.unwrap();
             sleep(READ_LEASE).await;
 
-            // It looks at the inode just before it searches the tree.
+            // Its search of the tree begins with a look at the path.
             let (reader, gate) = (stage.cluster.client(), Gate::default());
             let number = reader.number;
             let _slow = Rule::hold(&gate, move |traffic| {
                 matches!(traffic, Traffic::Up { client, message: ToShard::Request(it), .. }
-                    if client == number && it.op.target() == file)
+                    if client == number && matches!(it.op, Op::Scan { wanted: Wanted::Named(_), .. }))
             });
             let rename = async {
                 gate.reached().await;
@@ -245,7 +246,11 @@ async fn events_after_a_lapse(
     drop(mapped);
     mapper.client.shutdown().await.unwrap();
     let mut follower = Follower::new(chronicle.streams.clone(), Vec::new());
-    assert_eq!(news(&mut follower).await.unwrap()[1..3], ["Create a/f", "Abandon a/f"]);
+    assert_eq!(
+        news(&mut follower).await.unwrap()[1..],
+        ["Create a/f", "Write a/f"],
+        "the mapper's"
+    );
     match meanwhile {
         Meanwhile::Nothing => {}
         Meanwhile::Takeover => {
@@ -408,6 +413,56 @@ fn an_old_file_is_found_wherever_it_was_named_when_it_was_written() {
             "Link in/e2",
         ];
         assert_eq!(news(&mut Follower::new(streams, vec![name("in")])).await.unwrap(), expected);
+    });
+}
+
+/// W3306. The second follower knows of the links only what it finds.
+#[test]
+fn a_file_with_several_names_is_shown_by_the_one_that_was_asked_for() {
+    told(async |stage| {
+        let (Chronicle { volume, streams, .. }, operator) =
+            (Chronicle::found(&stage.cluster).await, &stage.operator);
+        let (work, out) =
+            (mkdir_on(&stage, volume, "work", A).await, mkdir_on(&stage, volume, "out", B).await);
+        let (mut files, mut expected) = (Vec::new(), Vec::new());
+        for (text, others) in [("few", 0), ("many", 20), ("moved", 0), ("withdrawn", 0)] {
+            let file = operator.create(work, &name(text), Kind::File).await.unwrap();
+            for other in 0..others {
+                operator.link(work, &name(&format!("{other}")), file).await.unwrap();
+            }
+            operator.link(out, &name(text), file).await.unwrap();
+            files.push(file.id);
+            expected.push(format!("Write out/{text}"));
+        }
+        let [mut early, mut late] =
+            [(); 2].map(|()| Follower::new(streams.clone(), vec![name("out")]));
+        news(&mut late).await.unwrap();
+        let (from, to) = ((work, name("moved")), (work, name("anew")));
+        operator.rename(from, to, RenameMode::Replace).await.unwrap();
+        for file in files {
+            operator.open(file, Access::Write).append(1).await.unwrap();
+            sleep(READ_LEASE).await;
+        }
+        operator.unlink(out, &name("withdrawn")).await.unwrap();
+        expected.push("Remove out/withdrawn".into());
+        assert_eq!(news(&mut late).await.unwrap(), expected);
+        assert_eq!(news(&mut early).await.unwrap()[5..], expected);
+    });
+}
+
+/// W4481.
+#[test]
+fn a_file_that_is_removed_before_its_writing_ends_is_shown_by_its_last_name() {
+    told(async |stage| {
+        let Chronicle { volume, streams, .. } = Chronicle::found(&stage.cluster).await;
+        let frame = stage.cluster.client().create_open(volume, &name("f")).await.unwrap();
+        frame.append(1).await.and(frame.sync().await).unwrap();
+        let mut follower = Follower::new(streams, vec![name("f")]);
+        assert_eq!(news(&mut follower).await.unwrap(), ["Create f"]);
+        stage.operator.unlink(volume, &name("f")).await.unwrap();
+        drop(frame);
+        sleep(READ_LEASE).await;
+        assert_eq!(news(&mut follower).await.unwrap(), ["Remove f", "Write f"]);
     });
 }
 

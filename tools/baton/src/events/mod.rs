@@ -2,9 +2,10 @@
 
 mod cursor_file;
 mod printer;
+mod subject;
 
 use std::collections::BTreeSet;
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -13,12 +14,13 @@ use baton_client::events::{EventError, Reader, Report, Start, Verb};
 use baton_net::{AdminClient, AdminError, Dialer, clock};
 use baton_protocol::events::{Cursor, Question};
 use baton_protocol::{Error, Id, Level, Name, Timestamp};
+use clap::builder::{EnumValueParser, PossibleValue, TypedValueParser};
 use futures::future::select_ok;
 
 use self::cursor_file::CursorFile;
 use self::printer::{Printer, Style};
+use self::subject::Subject;
 use crate::input::{self, Moment};
-use crate::object::{Object, Purpose};
 use crate::output::{self, Output};
 use crate::target::Target;
 use crate::volume::client_of;
@@ -36,7 +38,7 @@ const QUIET_SAVES: Duration = Duration::from_secs(5);
 #[command(after_help = "Examples:\n  baton events /moana/shot010 --since 2h --only remove\n  \
     baton events /moana/incoming --follow --only finish --json --resume incoming.cursor")]
 pub struct Args {
-    /// A volume, or a directory or file in one
+    /// A volume, or a directory or file in one. A symbolic link is followed only if a slash comes after it
     path: String,
     /// Begin so long ago, as in 2h, or at a time in UTC [default: the oldest that is kept, or now with --follow]
     #[arg(long, value_name = "TIME", value_parser = input::moment)]
@@ -48,7 +50,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with = "after")]
     resume: Option<PathBuf>,
     /// Show only these
-    #[arg(long, value_name = "EVENT,...", value_delimiter = ',', ignore_case = true)]
+    #[arg(long, value_name = "EVENT,...", value_delimiter = ',', ignore_case = true, value_parser = Trimmed::default())]
     only: Vec<Only>,
     /// Go on as changes are made, through any outage. With --json, print one object on each line
     #[arg(long, short)]
@@ -75,7 +77,7 @@ enum Only {
     /// A file's writer has been cut off before it could close it
     Abandon,
     Truncate,
-    /// A write, or a rename or link to a name at or below PATH
+    /// A write, or a rename or link to a name at or below PATH, unless the file is removed or still an import's own
     Finish,
 }
 
@@ -93,16 +95,45 @@ impl Only {
         }
     }
 
-    fn admits(self, report: &Report, top: &[Name]) -> bool {
-        let arrives =
-            report.path.as_ref().is_none_or(|it| it.starts_with(top) || top.starts_with(it));
+    fn admits(self, report: &Report, tops: &[Vec<Name>]) -> bool {
+        let is_near =
+            |it: &Vec<Name>| tops.iter().any(|top| it.starts_with(top) || top.starts_with(it));
+        let arrives = report.path.as_ref().is_none_or(is_near);
+        let is_hidden =
+            || report.path.as_ref().and_then(|it| it.last()).is_some_and(is_an_imports_own);
         self.verbs().contains(&report.verb)
             && match (self, report.verb) {
                 (Only::Remove, Verb::Rename) => report.replaces && arrives,
+                (Only::Finish, _) if report.is_removed || is_hidden() => false,
                 (Only::Finish, Verb::Rename) => arrives,
                 _ => true,
             }
     }
+}
+
+/// Reads a word of a list, whatever spaces stand around it.
+#[derive(Clone, Default)]
+struct Trimmed(EnumValueParser<Only>);
+
+impl TypedValueParser for Trimmed {
+    type Value = Only;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        argument: Option<&clap::Arg>,
+        word: &OsStr,
+    ) -> Result<Only, clap::Error> {
+        self.0.parse_ref(command, argument, word.to_string_lossy().trim().as_ref())
+    }
+
+    fn possible_values(&self) -> Option<Box<dyn Iterator<Item = PossibleValue> + '_>> {
+        self.0.possible_values()
+    }
+}
+
+fn is_an_imports_own(name: &Name) -> bool {
+    name.as_bytes().starts_with(b".baton-import-")
 }
 
 fn cursor(text: &str) -> Result<Cursor> {
@@ -143,18 +174,8 @@ pub fn explain(error: EventError, volume: &Name) -> anyhow::Error {
 
 pub async fn run(mut args: Args) -> Result<()> {
     let mut file = args.resume.take().map(CursorFile::open).transpose()?;
-    let (dialer, object) = Object::find(&args.target, &args.path, Purpose::Any).await?;
-    let names = object.path.iter().skip(1).map(|it| Name::new(it.as_bytes()));
-    let names = names.collect::<Result<Vec<_>, _>>().with_context(|| object.shown())?;
-    let no_volume = || {
-        format!(
-            "{} is in no volume, and only volumes have events; see `baton volume list`",
-            object.shown()
-        )
-    };
-    let (name, path) = names.split_first().with_context(no_volume)?;
-    let volume = AdminClient::new(&dialer).lookup(Id::ROOT, name.clone()).await?;
-    let volume = volume.map(|it| it.id).filter(|it| it.is_volume()).with_context(no_volume)?;
+    let Subject { dialer, volume, ref name, ref paths } =
+        Subject::find(&args.target, &args.path).await?;
     check_level(&dialer, volume).await?;
 
     let since = args.since.map(|since| match since {
@@ -175,14 +196,14 @@ pub async fn run(mut args: Args) -> Result<()> {
     let streams = client.events(volume, (!args.follow).then_some(PATIENCE));
     let shown = async {
         let mut reader =
-            streams.reader(path.into(), verbs, start).await.map_err(|it| explain(it, name))?;
+            streams.reader(paths.clone(), verbs, start).await.map_err(|it| explain(it, name))?;
         if since.is_some_and(|it| it < reader.whole_since()) {
             complain!(
                 "baton: the events of /{name} go back only to {}",
                 output::time(reader.whole_since())
             );
         }
-        show(&args, name, path, &mut reader, file.as_mut()).await
+        show(&args, name, paths, &mut reader, file.as_mut()).await
     };
     let shown = shown.await;
     if shown.is_ok() {
@@ -202,7 +223,7 @@ fn nanos(time: Duration) -> i64 {
 async fn show(
     args: &Args,
     volume: &Name,
-    path: &[Name],
+    paths: &[Vec<Name>],
     reader: &mut Reader,
     mut file: Option<&mut CursorFile>,
 ) -> Result<()> {
@@ -223,7 +244,7 @@ async fn show(
         loop {
             match reader.next().await {
                 Ok(None) => break,
-                Ok(Some(report)) if args.only.iter().any(|it| it.admits(&report, path)) => {
+                Ok(Some(report)) if args.only.iter().any(|it| it.admits(&report, paths)) => {
                     printer.print(&report, reader).context("cannot write the events")?;
                     has_news = true;
                 }

@@ -36,6 +36,8 @@ struct Line<'a> {
     from: Option<Value>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     replaces: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    removed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     size: Option<u64>,
     directory: bool,
@@ -93,6 +95,7 @@ impl<'a> Printer<'a> {
             let from = from.map(|it| format!("{}{slash} -> ", escaped(&it))).unwrap_or_default();
             let remark = match report.size {
                 Some(size) => format!(" (to {})", output::bytes(size)),
+                None if report.is_removed => " (already removed)".into(),
                 None => if report.replaces { " (replaced)" } else { "" }.into(),
             };
             let client =
@@ -110,6 +113,7 @@ impl<'a> Printer<'a> {
             path: path.as_deref().map(json_path),
             from: from.as_deref().map(json_path),
             replaces: report.replaces,
+            removed: report.is_removed,
             size: report.size,
             directory,
             inode: report.ino.0,
