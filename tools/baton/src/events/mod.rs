@@ -23,6 +23,7 @@ use self::subject::Subject;
 use crate::input::{self, Moment};
 use crate::output::{self, Output};
 use crate::target::Target;
+use crate::trees::import::staging::is_an_imports_own;
 use crate::volume::client_of;
 
 /// Long enough for a takeover or two.
@@ -130,10 +131,6 @@ impl TypedValueParser for Trimmed {
     fn possible_values(&self) -> Option<Box<dyn Iterator<Item = PossibleValue> + '_>> {
         self.0.possible_values()
     }
-}
-
-fn is_an_imports_own(name: &Name) -> bool {
-    name.as_bytes().starts_with(b".baton-import-")
 }
 
 fn cursor(text: &str) -> Result<Cursor> {

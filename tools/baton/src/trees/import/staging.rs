@@ -73,6 +73,11 @@ fn private_name(number: u128, ending: &str) -> Name {
     Name::new(format!("{PREFIX}{number:0DIGITS$x}{ending}")).expect("it is short and plain")
 }
 
+/// Whether it is one of the private names, which no finished copy has.
+pub fn is_an_imports_own(name: &Name) -> bool {
+    is_private(name, PART) || is_private(name, SPARE)
+}
+
 fn is_private(name: &Name, ending: &str) -> bool {
     let rest = name.as_bytes().strip_prefix(PREFIX.as_bytes());
     let digits = rest.and_then(|it| it.strip_suffix(ending.as_bytes()));
