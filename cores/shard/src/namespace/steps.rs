@@ -252,6 +252,10 @@ impl Draft<'_> {
         inode.mtime = inode.mtime.raised_to(self.wall);
         if dir.is_stripe() && !is_off(Defence::StripesCountTheirChanges) {
             inode.count_change_of_names();
+            // The link count is an attribute, and a `stat` must notice that it has gone up and down again.
+            if gained != 0 {
+                inode.count_change_of_attributes(false);
+            }
         }
         self.put(dir, Key::Directory, Some(&inode));
         self.end(Cap::Times(dir));

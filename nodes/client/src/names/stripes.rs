@@ -10,10 +10,15 @@ use baton_protocol::bulk::{Found, Scanned};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::snapshot::{Era, Past, PastInode, PastRead};
 use baton_protocol::stripes::{Page, merge_inodes, merge_pages};
-use baton_protocol::{AttrChange, Error as Refusal, Id, Name, NameHash, Op, XattrMode, acl};
+use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, Name, NameHash, Op, XattrMode, acl};
 use futures::future::{try_join, try_join_all};
 
 use crate::{Attr, Client, DirPage, Error, Leased, Result};
+
+/// So often a `stat` reads stripes whose attributes keep changing.
+const ROUNDS_MAX: u32 = 6;
+/// The link count by which a directory tells programs that its subdirectories are not counted.
+const UNCOUNTED: u32 = 1;
 
 /// It is valid for no time, and so has old times, unless those of every stripe are leased.
 pub(crate) fn cached_attr(core: &mut Core, dir: Id) -> Option<Leased<Attr>> {
@@ -44,47 +49,59 @@ pub(crate) fn by_stripe<T>(
     groups
 }
 
-/// How far the transactions that change a directory and all of its stripes have come in one of them.
-#[derive(Clone, Copy, PartialEq)]
-enum Edition {
-    Numbered(u64),
-    Removed,
-}
-
-impl Edition {
-    fn of(attr: Option<&Attr>) -> Edition {
-        let living = attr.filter(|it| it.nlink > 0);
-        living.map_or(Edition::Removed, |it| Edition::Numbered(it.data_version))
-    }
+/// It differs after any change of a stripe's attributes, its link count among them, but not when a file comes or goes.
+/// It is `None` once the directory has been removed.
+fn edition(attr: Option<&Attr>) -> Option<(u64, u32, u64)> {
+    let living = attr.filter(|it| it.nlink > 0);
+    living.map(|it| (it.data_version, it.nlink, it.size.wrapping_sub(it.stored)))
 }
 
 impl Client {
-    /// Asks again if a transaction on all of them has come between the answers. Stripes that stay at odds, as after
-    /// the repair of a damaged one, are taken as they are.
+    /// The stripes count together only as of one moment: between two rounds of answers that agree, or in one answer.
+    /// Stripes that stay at odds, as after the repair of a damaged one, are so taken as they are. If no such moment
+    /// is found, the directory has its own inode's attributes, the times of all, and no count of subdirectories.
     pub(crate) async fn stat_stripes(&self, dir: Id) -> Result<Leased<Attr>> {
         let stat_stripe = async |stripe| match self.stat_directory(stripe).await {
             Err(Error::Refused(Refusal::Stale)) => Ok(None),
             attr => attr.map(|it| Some(it.value)),
         };
-        let mut last = Vec::new();
-        loop {
-            if let Some(cached) = self.cached_attr(dir).filter(|it| !it.valid_for.is_zero()) {
-                return Ok(cached);
-            }
+        let leased = || self.cached_attr(dir).filter(|it| !it.valid_for.is_zero());
+        if let Some(leased) = leased() {
+            return Ok(leased);
+        }
+        // What an earlier `stat` has left does for the first round, however old its times are.
+        let mut last = self.driver().with(|core| {
+            let all = dir.stripes().chain([dir]).map(|it| core.cached_attr(it));
+            Option::<Vec<_>>::from_iter(all.map(|it| Some(edition(Some(&it?.value)))))
+        });
+        let mut round = 0;
+        let merged = loop {
             let stripes = try_join_all(dir.stripes().map(stat_stripe));
             let (own, stripes) = try_join(self.stat_directory(dir), stripes).await?;
+            if let Some(leased) = leased() {
+                return Ok(leased);
+            }
             let all = stripes.iter().map(Option::as_ref).chain([Some(&own.value)]);
-            let editions = Vec::from_iter(all.map(Edition::of));
-            if editions.iter().all(|it| *it == editions[0])
-                || editions == last
-                || is_off(Defence::StripesAreCompared)
-            {
-                let merged = merge_inodes(&own.value, stripes.iter().flatten().map(|it| &**it));
-                let cached = self.cached_attr(dir).filter(|it| !it.valid_for.is_zero());
-                return Ok(cached.unwrap_or_else(|| Leased::uncached(Arc::new(merged))));
+            let editions = Some(Vec::from_iter(all.map(edition)));
+            let merged = merge_inodes(&own.value, stripes.iter().flatten().map(|it| &**it));
+            round += 1;
+            if editions == last || is_off(Defence::StripesAreCompared) {
+                break merged;
+            } else if let Some(merged) = self.stat_stripes_at_once(dir).await {
+                break merged;
+            } else if round == ROUNDS_MAX {
+                break Inode { nlink: merged.nlink.min(UNCOUNTED), ..merged };
             }
             last = editions;
-        }
+        };
+        Ok(Leased::uncached(Arc::new(merged)))
+    }
+
+    /// `None` unless the directory's shard has all of its stripes. An error is left for the next round to meet.
+    async fn stat_stripes_at_once(&self, dir: Id) -> Option<Inode> {
+        let answer = self.driver().ask(Op::Stat { id: dir, whole: false }).await.ok()?;
+        let stripes = Option::<Vec<_>>::from_iter(dir.stripes().map(|it| answer.attr(it)))?;
+        Some(merge_inodes(&*answer.attr(dir)?, stripes.iter().map(|it| &**it)))
     }
 
     /// It is a transaction, which can lose a race though all that the change presumes still holds.

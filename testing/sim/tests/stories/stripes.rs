@@ -73,6 +73,38 @@ fn a_crowd_has_the_stripes_dealt_out_and_one_client_does_not() {
     });
 }
 
+/// W3106 and H3105. There are always one or two subdirectories, and each answer of the stripe on [`B`] takes 50 ms.
+#[test]
+fn subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all() {
+    tell(async |stage| {
+        let (frames, names) = parted(&stage).await;
+        let (maker, counter) = (stage.cluster.client(), stage.cluster.client());
+        maker.create(frames, &names[0], Kind::Directory).await.unwrap();
+        let is_over = std::cell::Cell::new(false);
+        let rotate = async {
+            for turn in (0..).take_while(|_| !is_over.get()) {
+                maker.create(frames, &names[(turn + 1) % 2], Kind::Directory).await.unwrap();
+                maker.rmdir(frames, &names[turn % 2]).await.unwrap();
+            }
+        };
+        let count = async {
+            for _ in 0..30 {
+                let slow = Gate::default();
+                let _late = Rule::hold(&slow, sent_by(&counter, Some(B), anything));
+                let open = async {
+                    sleep(ms(50)).await;
+                    slow.open();
+                };
+                let links = join(counter.stat(frames), open).await.0.unwrap().nlink;
+                assert!([1, 3, 4].contains(&links), "it has never had {links} links");
+            }
+            is_over.set(true);
+        };
+        join(rotate, count).await;
+        assert_eq!(counter.stat(frames).await.unwrap().nlink, 3);
+    });
+}
+
 #[test]
 fn a_client_of_an_older_wire_is_refused_a_striped_directory_and_makes_none() {
     tell(async |stage| {

@@ -1,0 +1,26 @@
+# W3106 and H3105: `stat` of a striped directory shows a link count that it never had, or never returns
+
+**Found by** an independent test of striped directories.
+
+**How it showed.** A directory that always had one or two subdirectories showed 2 or 5 links. And a limited mount's `stat` lasted for as long as another mount renamed subdirectories, which was 39 s.
+
+**Cause.** A `stat` added up counts that it had read at different moments. It noticed only transactions on all stripes, and for those it read again without a bound.
+
+**Rule.** Stripes count together only as of one moment, and the search for one is bounded.
+
+**Fix.** There are two ways to find such a moment.
+
+- Two rounds of answers agree. A stripe now counts each change of its link count, so a count that went up and down again is noticed, while files may come and go. What the client has cached serves as the first round, so a directory of frames usually costs one round, as before.
+- One answer has them all. A shard that has all the stripes tells them with the directory. That is the case until a crowd has them dealt out.
+
+After six rounds the directory shows a link count of 1, which programs take for "not counted", as on btrfs. Its mode and owner are then its own inode's, and its times are merged from the last round.
+
+| Option | Verdict |
+|---|---|
+| Always a count of 1 | It is true, but a quiet directory would lose an answer that it has |
+| Two rounds that agree on all changes | They never do while frames arrive |
+| Hold changes back for the `stat` | It would give an exact count on several shards too. But it takes a new message, and lets a slow reader hold up writers. Not built |
+
+**Cost.** A client's first `stat` of a busy directory takes one more request, and a second round if its stripes are on several shards. A `mkdir` or `rmdir` raises a striped directory's ctime by one more nanosecond than its mtime. A server of release 0.3.0 does not count those changes, so beside one a wrong count is rarer, but still possible.
+
+**Tests.** `striped_directory_shows_only_link_counts_that_it_has_had`, and the story `subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all`, whose stripes are on two shards.
