@@ -53,7 +53,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     baton_server::adopt(&url, consent).await?;
     let next = format!(
         "Adopted, as a file system of its own, in which no earlier mount or credential is good. \
-         Next: issue credentials, start the servers with {url}, and run `baton fsck --deep`"
+         Next:\n\
+         1. Issue new credentials, those of the keepers too.\n\
+         2. Restart the keepers with theirs, and add them again with `baton keepers add`.\n\
+         3. Let the keys of the servers and the gateways use {url}, and set STORE to that for each.\n\
+         4. Start the servers and the gateways, run `baton fsck --deep`, and mount again."
     );
     output.print(&serde_json::json!({ "adopted": url }), || next);
     Ok(())

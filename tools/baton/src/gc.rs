@@ -6,6 +6,8 @@ use crate::output::{Output, progress};
 use crate::target::Target;
 
 /// Delete what crashed clients and servers left in the store. The servers also do so once a day
+///
+/// It needs the keys to the store that has the data, as a gateway has them.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton gc --cluster 10.0.0.1:7420")]
 pub struct Args {

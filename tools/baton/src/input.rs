@@ -29,9 +29,10 @@ pub struct Limit(pub Option<u64>);
 /// Each must be well formed, although one that answers is enough. In `a,b:7500` the port may be meant for both, so
 /// all have one or none has.
 pub fn addresses(list: &str) -> anyhow::Result<Vec<String>> {
-    let has_ports = list.split(',').any(has_a_port);
+    let items = list.split(',').map(str::trim);
+    let has_ports = items.clone().any(has_a_port);
     let each = |it| if has_ports { address(it) } else { address(&or_port::<SERVER_PORT>(it)) };
-    list.split(',').map(each).collect()
+    items.map(each).collect()
 }
 
 fn has_a_port(text: &str) -> bool {
@@ -303,7 +304,7 @@ mod tests {
         {
             assert_eq!(addresses(&format!("a:1,{good}")).unwrap(), ["a:1", good]);
         }
-        let bad = "|b|b:|:1|b:0|b:65536|b:+1|b:1x| b:1|b:1 |b:1:/shows|b:1/shows|b:/|b:1:2|b:1;c:1|\
+        let bad = "|b|b:|:1|b:0|b:65536|b:+1|b:1x| |b :1|b:1 c:1|b:1:/shows|b:1/shows|b:/|b:1:2|b:1;c:1|\
                    http://b:1|root@b:1|::1:7420|[::1]|10.0.0.256:1|10.0.1:1|a..b:1";
         for bad in bad.split('|') {
             assert!(addresses(&format!("a:1,{bad}")).is_err(), "{bad:?} is taken");
@@ -315,6 +316,7 @@ mod tests {
     fn a_list_without_ports_gets_the_usual_one() {
         let all = addresses("mds-a,10.0.0.1,[::1]").unwrap();
         assert_eq!(all, ["mds-a:7420", "10.0.0.1:7420", "[::1]:7420"]);
+        assert_eq!(addresses("mds-a, 10.0.0.1 , [::1] ").unwrap(), all);
         assert_eq!(source("a,b:/moana").unwrap().0, ["a:7420", "b:7420"]);
         assert_eq!(host_to_listen_at::<GATEWAY_PORT>("0.0.0.0").unwrap(), "0.0.0.0:7430");
         for bad in ["", "a,", "a,b:7500", "7420", "::1", "a/moana", "a b", "10.0.1", "[a]"] {

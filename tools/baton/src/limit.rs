@@ -83,9 +83,12 @@ async fn name_of(
     }
     let clients = clients::list(dialer).await?;
     let name = clients.iter().find(|it| it.session == typed).map_or(typed, |it| it.name.clone());
+    let names = clients.iter().map(|it| &it.name).chain(limits.0.keys());
+    let name = clients::spelled(&name, names.map(|it| &**it))?.to_owned();
     let meant = clients.iter().filter(|it| it.name == name || Rates::machine_of(&it.name) == name);
     let meant = BTreeSet::from_iter(meant.map(|it| &*it.name));
-    ensure!(!meant.is_empty(), "no client is called {name}; `baton clients` names them");
+    let is_known = !meant.is_empty() || limits.0.contains_key(&name);
+    ensure!(is_known, "no client is called {name}; `baton clients` names them");
     if is_lifted
         && !limits.0.contains_key(&name)
         && let Some(other) =

@@ -232,7 +232,11 @@ impl Args {
     ) -> anyhow::Result<baton_mount::Options> {
         let name = self.name.clone().unwrap_or_else(|| {
             let machine = rustix::system::uname();
-            format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
+            format!(
+                "{}:{}",
+                machine.nodename().to_string_lossy(),
+                mountpoint.components().as_path().display()
+            )
         });
         let machine = crate::mounts::this_machine(self.machine.as_deref().unwrap_or_default())?;
         let handle_table = self.file_handles.as_ref().map(|path| {
