@@ -53,6 +53,7 @@
 //! 18. A silent mount's grant can [lapse](crate::Grant::LAPSED) while its mark is blank. A flush or a mark
 //!     then gets `Error::PastGrant`. Only [`Op::Acquire`] with `to_keep`, or a mark of pages, keeps other writers out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,6 +115,9 @@ pub struct Rights {
     pub admin: bool,
     /// The credential's serial, by which a server shares itself out. All who have none share zero.
     pub credential: u64,
+    /// The serials of the credentials that it renews, or that renew it.
+    #[serde(skip)]
+    pub renewals: Option<Arc<BTreeSet<u64>>>,
     pub scope: Scope,
 }
 
@@ -123,6 +127,7 @@ impl Rights {
         confined_to: None,
         admin: true,
         credential: 0,
+        renewals: None,
         scope: Scope::Everything,
     };
     pub const READ_ONLY: Rights = Rights {
@@ -130,8 +135,15 @@ impl Rights {
         confined_to: None,
         admin: false,
         credential: 0,
+        renewals: None,
         scope: Scope::Everything,
     };
+
+    /// Whether it answers for what an earlier session has left under that serial.
+    pub fn stands_for(&self, credential: u64) -> bool {
+        self.credential == credential
+            || self.renewals.as_ref().is_some_and(|it| it.contains(&credential))
+    }
 
     /// May write, as these users.
     pub fn confined_to(who: Identities) -> Rights {

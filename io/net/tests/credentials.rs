@@ -114,6 +114,7 @@ async fn each_role_gets_its_rights_and_only_a_server_may_speak_as_one() {
                 confined_to: None,
                 admin: false,
                 credential: 0,
+                renewals: None,
                 scope: Default::default(),
             },
         ),

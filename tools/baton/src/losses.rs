@@ -43,6 +43,8 @@ const LEAVING: Duration = Duration::from_millis(500);
 /// For so long after a question has met no answer, a process that replaces the mount's may yet begin to listen.
 const HEIR_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
+/// In the `why` of a file, before the reason.
+const NOT_ACKNOWLEDGED: &str = "; not acknowledged: ";
 
 /// List the files that lack a write which some mount has lost, or that this one is keeping for want of room,
 /// and the lost locks that stop processes here
@@ -162,7 +164,10 @@ async fn report(path: PathBuf, acknowledge: bool, output: &Output) -> anyhow::Re
         reach::check_that_it_exists(&path, PATHS_PATIENCE).await?;
     }
     output.print(&report, || describe(&files) + &lost_locks::describe(&locks));
-    Ok(())
+    match files.iter().find_map(|it| it.why.split_once(NOT_ACKNOWLEDGED)) {
+        Some((_, why)) => anyhow::bail!("not all losses were acknowledged: {why}"),
+        None => Ok(()),
+    }
 }
 
 /// Linux keeps the failure of a mapping's write-back for every descriptor that is opened before some
@@ -331,8 +336,8 @@ async fn list_of_others(client: &Client, below: &Path, acknowledge: bool) -> Vec
         if acknowledge && is_inside && state != State::Silent {
             match timeout(SERVERS_PATIENCE, client.acknowledge_recorded_loss(id, session)).await {
                 Ok(Ok(())) => state = State::Acknowledged,
-                Ok(Err(error)) => why = format!("{why}; not acknowledged: {error}"),
-                Err(_) => why = format!("{why}; not acknowledged: its server does not answer"),
+                Ok(Err(error)) => why = format!("{why}{NOT_ACKNOWLEDGED}{error}"),
+                Err(_) => why = format!("{why}{NOT_ACKNOWLEDGED}its server does not answer"),
             }
         }
         // The name is that mount's own choice, and must not steer a terminal.

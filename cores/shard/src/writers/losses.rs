@@ -137,7 +137,7 @@ pub(super) fn changeable<'a>(
         return Err(Wait::File(id).into());
     }
     match cx.state.own.losses.get(&key) {
-        Some(loss) if rights.confined_to.is_some() && loss.credential != rights.credential => {
+        Some(loss) if rights.confined_to.is_some() && !rights.stands_for(loss.credential) => {
             Err(Error::Denied.into())
         }
         loss => Ok(loss),

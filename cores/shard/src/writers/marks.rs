@@ -163,7 +163,7 @@ pub fn evicting(
     rights: &Rights,
 ) -> Option<Edit> {
     let (session, hold) = cx.state.own.buffering(id)?;
-    let is_there = hold.mark.as_ref()?.origin == origin && hold.credential == rights.credential;
+    let is_there = hold.mark.as_ref()?.origin == origin && rights.stands_for(hold.credential);
     (is_there && !hold.is_evicted && !sessions.is_linked(session))
         .then(|| Edit::Evict(session, cx.wall()))
 }

@@ -225,7 +225,11 @@ impl Admission {
             }
             Some(holder) => {
                 let credential = self.first_credential(&holder, &hello)?;
-                Ok(Rights { credential, ..permit(&holder, &hello)? })
+                Ok(Rights {
+                    credential,
+                    renewals: self.renewals_of(&holder),
+                    ..permit(&holder, &hello)?
+                })
             }
             None => Ok(Rights::ALL),
         });
@@ -253,6 +257,13 @@ impl Admission {
             // The next review will tell.
             None => Err(put_off(hello)),
         }
+    }
+
+    /// One that has just been issued is not in the register yet, but says itself what it renews.
+    fn renewals_of(&self, holder: &Holder) -> Option<Arc<BTreeSet<u64>>> {
+        let mut all = BTreeSet::from_iter(self.known.lock().register.family_of(holder.serial));
+        all.extend(holder.renews.iter().map(u64::from));
+        Some(all).filter(|all| all.iter().any(|it| *it != holder.serial)).map(Arc::new)
     }
 
     async fn shake_hands(

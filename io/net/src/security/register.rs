@@ -51,6 +51,12 @@ impl Register {
         Some(earlier < later && self.all.get(&earlier).is_some_and(|it| it.family == family))
     }
 
+    /// All that have the same terms as this one, whether or not they are revoked.
+    pub fn family_of(&self, serial: u64) -> impl Iterator<Item = u64> {
+        let family = self.all.get(&serial).map(|it| it.family);
+        self.all.iter().filter(move |(_, it)| Some(it.family) == family).map(|(serial, _)| *serial)
+    }
+
     /// Those that end about now, and are `in_use` or have no renewal. Each is named with its serial.
     pub fn expiring(
         &self,
