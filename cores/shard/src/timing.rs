@@ -264,6 +264,11 @@ impl Timing {
         self.0.read / 4
     }
 
+    /// How long a successor lets the waiters for locks come back before it serves any. Each asks four times in a read lease.
+    pub fn lock_gathering(self) -> Duration {
+        self.0.read / 2
+    }
+
     /// How long a live exporter is given to tell a writer that its file has moved.
     pub fn move_notice(self) -> Duration {
         self.0.read / 4

@@ -7,7 +7,7 @@
 //! is itself blocked. The queue can therefore cause no deadlock that the locks alone would not.
 //!
 //! The queue is not logged and decides nothing: `Op::Lock` does. A move carries it. After a takeover it
-//! forms again, by how long each waiter says that it has waited.
+//! forms again, by how long each waiter says that it has waited, and gives no turn until all have had the time to say so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -158,6 +158,16 @@ pub struct LockQueues {
     queues: BTreeMap<Id, Queue>,
     waiters: usize,
     places_made: u64,
+    /// Only just after a takeover.
+    gathering: Option<Gathering>,
+}
+
+/// The time in which those who waited at the shard's last server find this one.
+struct Gathering {
+    since: Tick,
+    until: Tick,
+    /// Those that may have had waiters.
+    files: BTreeSet<Id>,
 }
 
 /// The other owners' locks that stand in the way of the claim. It calls `compared` for each that it looks at.
@@ -193,6 +203,24 @@ fn charge(budget: &Budget, compared: usize) {
 }
 
 impl LockQueues {
+    pub fn recovered(&mut self, cx: &Context) {
+        let locked = cx.state.own.holds.starting_at(Role::Locks, Id::ROOT);
+        let files = locked.map(|((id, _), _)| id).collect();
+        let (since, until) = (cx.now(), cx.now() + cx.timing().lock_gathering());
+        self.gathering = Some(Gathering { since, until, files });
+    }
+
+    fn is_gathering(&self, id: Id) -> bool {
+        self.gathering.as_ref().is_some_and(|it| it.files.contains(&id))
+    }
+
+    /// Gives the first turns after a takeover, once that is due.
+    pub fn end_gathering(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        if let Some(Gathering { files, .. }) = self.gathering.take_if(|it| it.until <= cx.now()) {
+            self.notify_all(cx, sessions, &Vec::from_iter(files));
+        }
+    }
+
     /// Takes a place in the queue, or keeps the one that it has. `Ok` if it is the waiter's turn to ask
     /// for the lock.
     pub fn wait(
@@ -203,12 +231,23 @@ impl LockQueues {
         waited: Duration,
     ) -> Result<(), Error> {
         let (now, mut search) = (cx.now(), search_of(cx, id, 0));
+        if let Some(gathering) = &mut self.gathering
+            && now.earlier_by(waited) < gathering.since
+            && gathering.files.len() < WAITERS_MAX
+        {
+            // The lock was just being passed on.
+            gathering.files.insert(id);
+        }
+        let is_gathering = self.is_gathering(id);
         let queue = self.queues.entry(id).or_insert(Queue { formed: now, ..Queue::default() });
-        let is_free = search.obstacle(queue, claim).is_none();
+        let is_free = !is_gathering && search.obstacle(queue, claim).is_none();
         charge(&cx.budget, search.compared);
         if let Some(old) = queue.remove(&claim) {
             let turn = is_free.then(|| old.turn.unwrap_or(now));
-            queue.insert(Waiter { heard: now, turn, ..old });
+            // Its first request may have been on its way throughout the takeover.
+            let since = if is_gathering { now.earlier_by(waited) } else { now };
+            let place = (old.place.0.min(since), old.place.1);
+            queue.insert(Waiter { heard: now, turn, place, ..old });
         } else {
             // One that comes to an older queue has lost its place by missing its turn.
             let is_forming = now - queue.formed < cx.timing().read_lease();
@@ -255,6 +294,9 @@ impl LockQueues {
     fn notify_all(&mut self, cx: &mut Context, sessions: &mut Sessions, files: &[Id]) {
         let mut compared = 0;
         for &id in files {
+            if self.is_gathering(id) {
+                continue;
+            }
             let Some(queue) = self.queues.get_mut(&id) else { continue };
             let mut search = search_of(cx, id, compared);
             let given = queue.give_turns(&mut search, cx.now());

@@ -223,6 +223,7 @@ impl File {
         let (began, mut may_convert) = (driver.host.now(), true);
         loop {
             let our_turn = async {
+                let mut may_correct = true;
                 loop {
                     self.check_generation()?;
                     let unlocked = pin!(unlocks.notified());
@@ -235,7 +236,11 @@ impl File {
                     if std::mem::take(&mut may_convert) {
                         self.give_up_to_convert(lock).await?;
                     }
-                    let again = driver.host.sleep(driver.host.leases().read / 4);
+                    // A request that was held up, as by a takeover, has understated our wait.
+                    let lease = driver.host.leases().read;
+                    let is_late = may_correct && driver.host.now() - began > waited + lease / 64;
+                    may_correct = !is_late;
+                    let again = driver.host.sleep(if is_late { Duration::ZERO } else { lease / 4 });
                     if let Either::Left(_) = select(unlocked, again).await {
                         return Ok(());
                     }
