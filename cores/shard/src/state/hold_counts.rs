@@ -16,18 +16,24 @@ const SESSION_SHARE: usize = 4;
 const CREDENTIAL_RESERVE: usize = 16;
 /// The reserves end once the shard has this many times its limit.
 const RESERVES_END: usize = 3;
+/// Locks may take this part of each bound. Whoever may read a file can lock it, and must not keep others from writing.
+const LOCKS_SHARE: usize = 2;
+const SPLITS_SHARE: usize = 8;
 
 /// Derived from the holds, and counted again after a replay.
 #[derive(Debug, Default, PartialEq)]
 pub struct HoldCounts {
-    by_session: FxHashMap<SessionId, usize>,
-    by_credential: FxHashMap<u64, usize>,
+    /// Holds and locks together.
+    all: Tally,
+    locks: Tally,
     buffers: FxHashMap<SessionId, usize>,
-    total: usize,
 }
 
-fn weight(hold: &Hold) -> usize {
-    1 + hold.locks.len()
+#[derive(Debug, Default, PartialEq)]
+struct Tally {
+    by_session: FxHashMap<SessionId, usize>,
+    by_credential: FxHashMap<u64, usize>,
+    total: usize,
 }
 
 /// During a replay, the holds of the checkpoint have not been counted.
@@ -46,15 +52,15 @@ impl HoldCounts {
     }
 
     pub fn total(&self) -> usize {
-        self.total
+        self.all.total
     }
 
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
-        self.by_session.keys().copied()
+        self.all.by_session.keys().copied()
     }
 
     pub fn has_any(&self, session: SessionId) -> bool {
-        self.by_session.contains_key(&session)
+        self.all.by_session.contains_key(&session)
     }
 
     pub fn buffers(&self, session: SessionId) -> bool {
@@ -62,25 +68,55 @@ impl HoldCounts {
     }
 
     pub fn add(&mut self, session: SessionId, hold: &Hold) {
-        *self.by_session.entry(session).or_default() += weight(hold);
-        *self.by_credential.entry(hold.credential).or_default() += weight(hold);
-        self.total += weight(hold);
+        let principal = Principal { credential: hold.credential, session };
+        self.all.add(principal, 1 + hold.locks.len());
+        self.locks.add(principal, hold.locks.len());
         if hold.buffers() {
             *self.buffers.entry(session).or_default() += 1;
         }
     }
 
     pub fn remove(&mut self, session: SessionId, hold: &Hold) {
-        subtract(&mut self.by_session, session, weight(hold));
-        subtract(&mut self.by_credential, hold.credential, weight(hold));
-        self.total = self.total.saturating_sub(weight(hold));
+        let principal = Principal { credential: hold.credential, session };
+        self.all.remove(principal, 1 + hold.locks.len());
+        self.locks.remove(principal, hold.locks.len());
         if hold.buffers() {
             subtract(&mut self.buffers, session, 1);
         }
     }
 
-    /// `Ok` if the session may have one more hold or lock. What `is_refused_last` has twice the limit.
+    /// `Ok` if the session may have one more hold, or lock. What `is_refused_last` has twice the limit.
     pub fn check_room(
+        &self,
+        principal: Principal,
+        limit: usize,
+        (is_lock, is_refused_last): (bool, bool),
+    ) -> Result<(), Error> {
+        if is_lock {
+            // An unlock that splits a lock has a little more room.
+            let most = limit / LOCKS_SHARE + if is_refused_last { limit / SPLITS_SHARE } else { 0 };
+            self.locks.check_room(principal, most, false)?;
+        }
+        self.all.check_room(principal, limit, is_refused_last)
+    }
+}
+
+impl Tally {
+    fn add(&mut self, Principal { credential, session }: Principal, weight: usize) {
+        if weight > 0 {
+            *self.by_session.entry(session).or_default() += weight;
+            *self.by_credential.entry(credential).or_default() += weight;
+            self.total += weight;
+        }
+    }
+
+    fn remove(&mut self, Principal { credential, session }: Principal, weight: usize) {
+        subtract(&mut self.by_session, session, weight);
+        subtract(&mut self.by_credential, credential, weight);
+        self.total = self.total.saturating_sub(weight);
+    }
+
+    fn check_room(
         &self,
         Principal { credential, session }: Principal,
         limit: usize,

@@ -24,7 +24,7 @@
 //!   the last eighth is for reads. Large ones other than flushes are kept only below 8 MiB. All: 512
 //!   MiB. Beyond that: clients send them again later.
 //! - **Holds and locks.** A session: 131,072. A credential: 32,768 even if others have taken the rest.
-//!   All: 524,288, besides those reserves. Beyond that: `ENFILE`.
+//!   All: 524,288, besides those reserves. Beyond that: `ENFILE`. Locks may take half of each.
 //! - **Read capabilities.** All: 4,194,304. Beyond that: the coldest are recalled. A quarter further
 //!   on, only writers get more.
 //! - **Directories and files in unfinished operations that span shards.** A credential: 32,768. All:

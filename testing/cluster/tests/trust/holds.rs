@@ -231,7 +231,7 @@ fn a_session_that_hoards_locks_or_completion_records_is_refused_and_others_are_n
             }
         };
         let (taken, refusal) = locker.ask_many(0..33 * LOCKS_A_FILE, None, lock).await;
-        assert_eq!((taken + files.len(), refusal), (131_072, Some(Error::TooManyHolds)));
+        assert_eq!((taken, refusal), (65_536, Some(Error::TooManyHolds)));
 
         let mut changer = Hoarder::of(&thief).await;
         let change = |_| Op::SetAttr { id: files[0], change: AttrChange::default() };
