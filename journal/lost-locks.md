@@ -39,7 +39,7 @@ If it does not, whoever comes later reads that they are lost.
 Any other answer makes the lock lost. The pause that follows only lets A speak first, so no timer allows a change.
 
 **The stop ends by evidence.** A running mount hears the unlock or the last `close`. A dead one hears nothing, so the others look for a process that has the file open. A holder can fork and end during that search,
-so it ends only with a pass that finds no new process. It can miss a descriptor that is in a socket, or in a thread's table of its own, and a mapping that only a child still has.
+so it ends only with a pass that finds no new process. At first it missed a descriptor that is in a socket, or in a thread's table of its own, and a mapping that only a child still has ([L4461](bugs/L4461-hidden-holders-of-a-lock.md)).
 
 ## Options
 | Option | Outcome |
@@ -57,8 +57,8 @@ so it ends only with a pass that finds no new process. It can miss a descriptor 
 - One idle holder of a lost exclusive lock keeps its machine from writing. `baton status` names it, and a render node kills it.
 - `baton evict` frees the locks of a silent client up to a write lease late. A mount that has ever had a neighbour keeps exclusive locks as long when it is evicted or stopped.
 - The loss of an exclusive lock ends the open files and the locks of the machine's other mounts.
-- W43 grows: a process that only has a dead mount's locked file open, in the same way as its holder, keeps the whole machine stopped, and is killed on a render node.
-- A lost shared lock no longer stops its holder's children, unless they have its descriptor.
+- W43 grows: a process that only has a dead mount's locked file open, in the same way as its holder, keeps the whole machine stopped, and is killed on a render node. [S3804](bugs/S3804-readers-are-killed-for-a-lock.md) has since narrowed that.
+- A lost shared lock no longer stops its holder's children, unless they have its descriptor. [L4462](bugs/L4462-children-of-a-shared-lock.md) has since ended that.
 - Each mount looks at `/run/baton` a few times a second, and before each fetch of a page that can be stored into. We measured none of this.
 
 ## Wrong guesses

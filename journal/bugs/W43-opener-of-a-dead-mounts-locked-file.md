@@ -28,3 +28,7 @@ After the mount's death, the holder of a process's lock was still stopped, also 
 ## Under the rule for lost locks
 A reader is no longer taken for the holder of a lock that was taken through a writable descriptor, nor the other way round, since a description never changes that (`reader_is_taken_for_the_holder_of_a_writers_flock`).
 The rest stays, and costs more. If the lock was exclusive, such a process [keeps its whole machine stopped](../lost-locks.md#costs) until it closes the file. `baton status` names it, and a render node kills it.
+
+## With witnesses
+[The fix of S3804](S3804-readers-are-killed-for-a-lock.md) clears such a process while the descriptor that took the lock is still open, and never kills it.
+`opener_is_taken_for_the_holder_of_a_flock_that_has_ended_with_its_mount` shows what is left, and is expected to fail.

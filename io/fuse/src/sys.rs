@@ -1,5 +1,5 @@
 //! What no safe wrapper offers: loop devices, mount namespaces, file handles, a thread's own
-//! descriptors, whose a thread is, a write that faults, and fanotify.
+//! descriptors, whose a thread is, whether two descriptors are one, a write that faults, and fanotify.
 #![allow(unsafe_code)]
 
 use linux_raw_sys::loop_device::{self, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
@@ -21,6 +21,36 @@ use crate::Device;
 pub fn is_our_thread(thread: u32) -> bool {
     // SAFETY: it takes no pointer, and signal zero is only checked, never sent.
     unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread, 0) == 0 }
+}
+
+/// One in the table of any thread.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Descriptor {
+    pub thread: u32,
+    pub number: u32,
+}
+
+impl Descriptor {
+    /// Whether both are of one open file description. `None` if one is closed, or Linux does not say.
+    pub fn is_the_same_as(self, other: Descriptor) -> Option<bool> {
+        compare([self.thread, other.thread], KCMP_FILE, [self.number, other.number])
+    }
+}
+
+/// Whether two threads are known to have one table of descriptors.
+pub fn share_their_descriptors(threads: [u32; 2]) -> bool {
+    compare(threads, KCMP_FILES, [0, 0]) == Some(true)
+}
+
+const KCMP_FILE: u32 = 0;
+const KCMP_FILES: u32 = 2;
+
+/// This waits for any `execve` of either thread.
+fn compare([one, other]: [u32; 2], kind: u32, [its, others]: [u32; 2]) -> Option<bool> {
+    let [one, other, kind, its, others] = [one, other, kind, its, others].map(u64::from);
+    // SAFETY: these kinds take no pointer.
+    let order = unsafe { libc::syscall(libc::SYS_kcmp, one, other, kind, its, others) };
+    (order >= 0).then_some(order == 0)
 }
 
 /// The number by which this thread's requests come.

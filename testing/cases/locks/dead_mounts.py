@@ -125,7 +125,7 @@ def opener_beside_a_dead_mounts_flock(c, flags):
         return f"a process that had never had a lock got {error} on the next mount, though the holder had closed their file"
 
 
-@case("--servers", "1", bug="W43", fails="always")
+@case("--servers", "1", bug="W43")
 def opener_is_taken_for_the_holder_of_a_dead_mounts_flock(c):
     return opener_beside_a_dead_mounts_flock(c, os.O_RDWR)
 

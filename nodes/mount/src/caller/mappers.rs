@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use baton_fuse::{Device, NodeId};
 
-use super::processes::{all, can_write, numbers, read_about};
+use super::processes::{all, can_write, is_writable, numbers, read_about};
 
 /// One line of `/proc/PID/maps`.
 pub(super) struct Mapping {
@@ -47,9 +47,10 @@ fn mappings_of(process: u32, device: Device) -> impl Iterator<Item = (Mapping, P
     })
 }
 
-/// The inode numbers of the files on this device that the process has mapped.
-pub fn inos(process: u32, device: Device) -> impl Iterator<Item = u64> {
-    mappings_of(process, device).map(|(it, _)| it.ino)
+/// The inode numbers of the files on this device that the process has mapped, each with whether its descriptor
+/// could write, if we may look.
+pub fn files(process: u32, device: Device) -> impl Iterator<Item = (u64, Option<bool>)> {
+    mappings_of(process, device).map(|(it, link)| (it.ino, is_writable(&link)))
 }
 
 /// Whether some process has mapped this file through a descriptor that could write.

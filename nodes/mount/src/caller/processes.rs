@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use baton_fuse::{Device, Errno, NodeId};
+use baton_fuse::{Descriptor, Device, Errno, NodeId};
 use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
@@ -19,7 +19,9 @@ pub(super) const STATE: usize = 3;
 const STARTED: usize = 22;
 
 /// In the ticks since the machine's start by which `/proc` dates a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub struct Moment(pub u64);
 
 impl Moment {
@@ -34,6 +36,14 @@ impl Moment {
 pub fn namespace() -> u64 {
     let number = |kind| fs::metadata(format!("/proc/self/ns/{kind}")).map_or(0, |it| it.ino());
     number("pid") << 32 | number("time")
+}
+
+/// Whether the process is known to have neither our mounts nor our network.
+pub fn is_contained(process: u32) -> bool {
+    ["mnt", "net"].into_iter().all(|kind| {
+        let of = |whom: u32| fs::read_link(format!("/proc/{whom}/ns/{kind}")).ok();
+        of(std::process::id()).zip(of(process)).is_some_and(|(ours, its)| ours != its)
+    })
 }
 
 /// A field of a thread's `stat`, by its number in proc(5).
@@ -56,6 +66,17 @@ pub fn process_of(thread: u32) -> Option<u32> {
     number(&read_about(thread, "status")?, "Tgid")
 }
 
+/// `None` for the first of our pid namespace too.
+pub fn parent_of(process: u32) -> Option<u32> {
+    number(&read_about(process, "status")?, "PPid").filter(|it| *it != 0)
+}
+
+/// Whether any of the process's user ids is this one.
+pub fn runs_as(process: u32, user: u32) -> bool {
+    let status = read_about(process, "status").unwrap_or_default();
+    entry(&status, "Uid").is_some_and(|ids| ids.split('\t').any(|it| it.parse() == Ok(user)))
+}
+
 /// What `ps` calls the process.
 pub fn name_of(process: u32) -> String {
     read_about(process, "comm").unwrap_or_default().trim_end().into()
@@ -65,21 +86,26 @@ pub fn name_of(process: u32) -> String {
 pub struct Descriptors {
     thread: u32,
     by_ino: FxHashMap<u64, Vec<u32>>,
+    /// One is of a socket in which descriptors wait to be received.
+    pub has_any_in_flight: bool,
 }
 
 impl Descriptors {
     /// `None` if we may not look.
     pub fn of(thread: u32) -> Option<Descriptors> {
         let mut by_ino = FxHashMap::<u64, Vec<u32>>::default();
+        let mut has_any_in_flight = false;
         for entry in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.flatten() {
             let info = fs::read_to_string(entry.path()).unwrap_or_default();
+            let mut in_flight = info.lines().filter_map(|it| it.strip_prefix("scm_fds:"));
+            has_any_in_flight |= in_flight.any(|count| count.trim() != "0");
             let ino = number(&info, "ino");
             let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
             if let Some((ino, number)) = ino.zip(number) {
                 by_ino.entry(ino).or_default().push(number);
             }
         }
-        Some(Descriptors { thread, by_ino })
+        Some(Descriptors { thread, by_ino, has_any_in_flight })
     }
 
     /// The same, but those of another of its process's threads if this one has ended, as a first thread may.
@@ -90,29 +116,55 @@ impl Descriptors {
         Some(others.find(|it| !it.by_ino.is_empty()).unwrap_or(own))
     }
 
+    /// The tables that other threads of its process have to themselves.
+    pub fn others_of(&self, process: u32) -> Vec<Descriptors> {
+        let is_apart = |it: &u32| !baton_fuse::share_their_descriptors([self.thread, *it]);
+        let threads = numbers(format!("/proc/{process}/task"));
+        threads.filter(is_apart).filter_map(Descriptors::of).collect()
+    }
+
     pub fn inos(&self) -> impl Iterator<Item = u64> {
         self.by_ino.keys().copied()
     }
 
-    /// Whether one is of this node of that device, and writable or not if that is given. `None` if we may not look.
-    pub fn has(&self, device: Device, node: NodeId, writable: Option<bool>) -> Option<bool> {
-        let may_fit =
-            |link: &PathBuf| writable.zip(is_writable(link)).is_none_or(|it| it.0 == it.1);
-        for link in self.links_to(node).filter(may_fit) {
-            match baton_fuse::node_at(&link, device) {
-                Ok(found) if found == Some(node) => return Some(true),
+    /// Those of this node of that device that are writable or not, if that is given. `None` if we may not look.
+    pub fn of_node(
+        &self,
+        device: Device,
+        node: NodeId,
+        writable: Option<bool>,
+    ) -> Option<Vec<Descriptor>> {
+        let may_fit = |it: &Descriptor| {
+            writable.zip(is_writable(&link_to(*it))).is_none_or(|it| it.0 == it.1)
+        };
+        let mut all = Vec::new();
+        for descriptor in self.with_the_ino_of(node).filter(may_fit) {
+            match baton_fuse::node_at(&link_to(descriptor), device) {
+                Ok(found) if found == Some(node) => all.push(descriptor),
                 Ok(_) | Err(Errno::NOENT) => {}
                 Err(_) => return None,
             }
         }
-        Some(false)
+        Some(all)
     }
 
-    /// Those with the node's inode number. No other may be followed, since it could lead to a file system that hangs.
-    fn links_to(&self, node: NodeId) -> impl Iterator<Item = PathBuf> {
+    /// No other may be followed, since it could lead to a file system that hangs.
+    fn with_the_ino_of(&self, node: NodeId) -> impl Iterator<Item = Descriptor> {
         let numbers = self.by_ino.get(&node.ino().0).into_iter().flatten();
-        numbers.map(|number| format!("/proc/{}/fd/{number}", self.thread).into())
+        numbers.map(|number| Descriptor { thread: self.thread, number: *number })
     }
+}
+
+fn link_to(Descriptor { thread, number }: Descriptor) -> PathBuf {
+    format!("/proc/{thread}/fd/{number}").into()
+}
+
+/// Whether the descriptor is known to be of this node of that device.
+pub fn leads_to(descriptor: Descriptor, device: Device, node: NodeId) -> bool {
+    let info =
+        fs::read_to_string(format!("/proc/{}/fdinfo/{}", descriptor.thread, descriptor.number));
+    info.is_ok_and(|it| number(&it, "ino") == Some(node.ino().0))
+        && baton_fuse::node_at(&link_to(descriptor), device) == Ok(Some(node))
 }
 
 /// The links to a process's descriptors.
@@ -145,7 +197,6 @@ pub fn all() -> impl Iterator<Item = u32> {
 
 /// These processes and all of their descendants.
 pub fn with_descendants(mut next: Vec<u32>) -> FxHashSet<u32> {
-    let parent_of = |process| number(&read_about(process, "status")?, "PPid");
     let mut children = FxHashMap::<Option<u32>, Vec<u32>>::default();
     all().for_each(|it| children.entry(parent_of(it)).or_default().push(it));
     let mut family = FxHashSet::default();
@@ -165,7 +216,7 @@ pub fn any_runs(device: Device, node: NodeId) -> bool {
 /// Whether some process has this file open for writing.
 pub fn any_writes(device: Device, node: NodeId) -> bool {
     let mut tables = all().filter_map(Descriptors::of);
-    tables.any(|it| it.links_to(node).any(|link| can_write(&link, device, node)))
+    tables.any(|it| it.with_the_ino_of(node).any(|it| can_write(&link_to(it), device, node)))
 }
 
 pub(super) fn can_write(link: &Path, device: Device, node: NodeId) -> bool {
@@ -173,7 +224,7 @@ pub(super) fn can_write(link: &Path, device: Device, node: NodeId) -> bool {
 }
 
 /// A link's own mode tells how its file was opened.
-fn is_writable(link: &Path) -> Option<bool> {
+pub(super) fn is_writable(link: &Path) -> Option<bool> {
     Some(!fs::symlink_metadata(link).ok()?.permissions().readonly())
 }
 

@@ -1,9 +1,9 @@
 //! Keeps anybody from changing anything on the strength of a lost lock.
 //!
 //! A program locks one file, and rewrites others by path. Such calls are new after an expiry, and nothing has
-//! told the program that its lock is gone. So a lost lock stops the changes of its holders. Nothing shows who
-//! else works for them, so an exclusive one stops everybody on the machine. That lasts until the lock is given
-//! up, its file is closed, or it is taken anew.
+//! told the program that its lock is gone. So a lost lock stops the changes of its holders, and of what they
+//! have started under it. Nothing shows who else works for them, so an exclusive one stops everybody on the machine.
+//! That lasts until the lock is given up, its file is closed, or it is taken anew.
 //!
 //! Only new calls need to be stopped here. Every mount of the machine expires with an exclusive lock, which
 //! ends its older calls, descriptors and mappings.
@@ -123,12 +123,16 @@ fn judge(
             return Ok(Verdict::Stopped(entry.node));
         }
         let held_among = |roll: &Roll| {
-            let held =
-                may_stop_holders(mount, roll, change).then(|| roll.held_by(process, caller.thread));
-            let mut held = held.into_iter().flatten().map(|at| &roll.entries()[at]);
+            let held = may_stop_holders(mount, roll, change)
+                .then(|| roll.counted_on_by(process, caller.thread));
+            let mut held = held.into_iter().flatten();
+            let is_held_anew = |it: &Entry, holder| all.successors(mount, it).contains(&holder);
             let is_reopened =
                 |it: &Entry| matches!(change, Change::OpenToWrite(id) if id.serial() == it.ino());
-            held.find(|it| !is_reopened(it) && !is_exempt(it)).map(|it| it.node)
+            held.find(|(it, holder)| {
+                !is_reopened(it) && !is_exempt(it) && !is_held_anew(it, *holder)
+            })
+            .map(|it| it.0.node)
         };
         // Once its device is another mount's, so are the descriptors that we find.
         if let Some(node) = held_among(&mount.lost).filter(|_| !mount.is_replaced()) {

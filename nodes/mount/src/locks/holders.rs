@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, Generation};
-use baton_fuse::{Device, HandleId, NodeId};
+use baton_fuse::{Device, HandleId, NodeId, Piece};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
@@ -17,7 +17,10 @@ use tokio::sync::Notify;
 
 use super::register::{Entry, Place, Register, RegisterEstate, Slot, Standing};
 use super::roll::Roll;
+use super::shares::{Charge, Shares};
 use super::spans::Spans;
+use super::taking::Taking;
+use crate::caller::processes;
 
 /// A lock, and the descriptor through which it was taken.
 #[derive(Clone, Copy)]
@@ -28,6 +31,7 @@ pub(super) struct Taken {
     pub is_writable: bool,
     pub lock: Lock,
     pub is_private: bool,
+    pub taking: Taking,
 }
 
 /// What one owner holds of one file, or believes that it does.
@@ -38,13 +42,17 @@ struct Granted {
     /// The one through which it last locked.
     handle: HandleId,
     slot: Slot,
+    #[serde(skip)]
+    charge: Option<Arc<Charge>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Holding {
-    owner: u64,
     /// It is a range that ends, as a database's is. Other programs lock whole files.
     is_of_records: bool,
+    /// Unless it is known to be a process's own, the process that took it.
+    taker: Option<u32>,
+    owner: u64,
     is_flock: bool,
     ino: u64,
 }
@@ -54,13 +62,15 @@ impl Holding {
     fn of(entry: &Entry, ino: u64) -> Option<Holding> {
         let (owner, is_flock) = (entry.owner, entry.kind == LockKind::Flock);
         let is_of_records = !is_flock && entry.bytes.last < i64::MAX as u64;
-        entry.bytes.is_exclusive.then_some(Holding { owner, is_of_records, is_flock, ino })
+        let taker = Some(entry.process).filter(|_| !entry.is_private);
+        entry.bytes.is_exclusive.then_some(Holding { is_of_records, taker, owner, is_flock, ino })
     }
 }
 
 /// Open files bound their number.
 pub struct Holders {
     device: Device,
+    pub shares: Shares,
     state: Mutex<State>,
     /// Held from asking the client how long its locks stand until that is written, so that no older answer follows.
     announcing: Mutex<()>,
@@ -95,14 +105,19 @@ impl Holders {
     fn of(
         device: Device,
         register: Register,
-        [held, lost]: [FxHashMap<u64, Vec<Granted>>; 2],
+        [mut held, mut lost]: [FxHashMap<u64, Vec<Granted>>; 2],
     ) -> Holders {
+        let shares = Shares::default();
+        for it in held.values_mut().chain(lost.values_mut()).flatten() {
+            it.entry.taking = register.read(it.slot).map(|it| it.taking).unwrap_or_default();
+            it.charge_to(&shares);
+        }
         let all = held.iter().flat_map(|(ino, all)| all.iter().map(move |it| (*ino, it)));
         let exclusive = all.filter_map(|(ino, it)| Holding::of(&it.entry, ino)).collect();
         let generation = register.standing().generation;
         let state = State { generation, held, lost, exclusive, copy_of_lost: None, register };
         let (announcing, news) = Default::default();
-        Holders { device, state: Mutex::new(state), announcing, news }
+        Holders { device, shares, state: Mutex::new(state), announcing, news }
     }
 
     /// The register is not written during `offer`.
@@ -197,7 +212,7 @@ impl Holders {
     /// file, and other mounts could not be told of it.
     pub(super) fn locked(
         &self,
-        Taken { id, node, handle, is_writable, lock, is_private }: Taken,
+        Taken { id, node, handle, is_writable, lock, is_private, taking }: Taken,
         generation: Generation,
     ) -> io::Result<()> {
         let state = &mut *self.state.lock();
@@ -211,6 +226,7 @@ impl Holders {
         let old = before.and_then(|it| Holding::of(&it.entry, id.serial()));
         let mut ranges = before.map_or(Spans::default(), |it| it.ranges.clone());
         ranges.apply(lock);
+        let taking = before.map_or(taking, |it| taking.after(it.entry.taking));
         let entry = Entry {
             node,
             id: Some(id),
@@ -221,6 +237,7 @@ impl Holders {
             process: lock.pid,
             generation,
             is_acknowledged: false,
+            taking,
             bytes: ranges.outline().expect("it is no unlock"),
         };
         let slot = state.register.enter(before.map(|it| it.slot), &entry)?;
@@ -230,7 +247,9 @@ impl Holders {
         }
         let all = files.entry(id.serial()).or_default();
         all.retain(|it| !it.is_of(lock));
-        all.push(Granted { entry, ranges, handle, slot });
+        let mut granted = Granted { entry, ranges, handle, slot, charge: None };
+        granted.charge_to(&self.shares);
+        all.push(granted);
         self.news.notify_one();
         Ok(())
     }
@@ -259,6 +278,7 @@ impl Holders {
             let Some(all) = files.get_mut(&id.serial()) else { continue };
             all.retain_mut(|it| {
                 shrink(it);
+                it.charge_to(&self.shares);
                 let left = it.ranges.outline();
                 if left == Some(it.entry.bytes) {
                     return true;
@@ -277,10 +297,58 @@ impl Holders {
         }
     }
 
-    /// Whether the owner has an exclusive lock on a part of some file, as a database has during a transaction.
-    pub fn locks_records(&self, owner: u64) -> bool {
-        let first = Holding { owner, is_of_records: true, is_flock: false, ino: 0 };
-        self.state.lock().exclusive.range(first..).next().is_some_and(|it| it.owner == owner)
+    /// Whether the owner would have more ranges after this request, which may be an unlock.
+    pub(super) fn would_grow(&self, id: Id, lock: Lock) -> bool {
+        let state = self.state.lock();
+        let own = state.held.get(&id.serial()).and_then(|all| all.iter().find(|it| it.is_of(lock)));
+        let mut ranges = own.map_or(Spans::default(), |it| it.ranges.clone());
+        let before = ranges.count();
+        ranges.apply(lock);
+        ranges.count() > before
+    }
+
+    /// Whether a description of the file has a lock, or has lost one.
+    pub(super) fn has_any_of_a_description(&self, id: Id) -> bool {
+        let State { held, lost, .. } = &*self.state.lock();
+        let mut all = [held, lost].into_iter().filter_map(|it| it.get(&id.serial())).flatten();
+        all.any(|it| !it.entry.is_private)
+    }
+
+    /// `amend` is given each lock of a description of the file, with the handle through which it was taken.
+    pub(super) fn amend(&self, id: Id, amend: impl Fn(&mut Entry, HandleId)) {
+        let State { held, lost, register, copy_of_lost, .. } = &mut *self.state.lock();
+        for (files, is_lost) in [(held, false), (lost, true)] {
+            let all = files.get_mut(&id.serial()).into_iter().flatten();
+            for it in all.filter(|it| !it.entry.is_private) {
+                let before = it.entry.taking;
+                amend(&mut it.entry, it.handle);
+                if it.entry.taking != before {
+                    copy_of_lost.take_if(|_| is_lost);
+                    register.rewrite(it.slot, Some(&it.entry));
+                }
+            }
+        }
+    }
+
+    /// Whether the writer has an exclusive lock on a part of some file, as a database has during a transaction: its
+    /// process's own, one of a description that it has taken, or one of the description through which it writes.
+    pub fn locks_records(&self, id: Id, write: &Piece) -> bool {
+        let first_from = |taker, owner| {
+            let first = Holding { is_of_records: true, taker, owner, is_flock: false, ino: 0 };
+            self.state.lock().exclusive.range(first..).next().map(|it| (it.taker, it.owner))
+        };
+        let is_of_its_description = || {
+            let state = self.state.lock();
+            let all = state.held.get(&id.serial()).into_iter().flatten();
+            let mut own = all.filter(|it| it.handle == write.handle);
+            own.any(|it| Holding::of(&it.entry, 0).is_some_and(|it| it.is_of_records))
+        };
+        let has_taken_any = |it| first_from(Some(it), 0).is_some_and(|first| first.0 == Some(it));
+        let Some(first) = first_from(None, write.lock_owner) else { return false };
+        first == (None, write.lock_owner)
+            || first_from(Some(0), 0).is_some()
+                && (is_of_its_description()
+                    || processes::process_of(write.caller.thread).is_none_or(has_taken_any))
     }
 
     pub(super) fn has_lost(&self) -> bool {
@@ -315,6 +383,11 @@ impl Holders {
 }
 
 impl Granted {
+    fn charge_to(&mut self, shares: &Shares) {
+        self.charge =
+            Some(Arc::new(shares.charge_ranges(self.entry.taking.user, self.ranges.count())));
+    }
+
     fn is_of(&self, lock: Lock) -> bool {
         (self.entry.kind, self.entry.owner) == (lock.kind, lock.owner)
     }
@@ -341,8 +414,15 @@ mod tests {
         let (node, handle) = (NodeId(2), HandleId(1));
         for owner in [1, 2] {
             let lock_of_ten = lock(owner, 0, 9);
-            let taken =
-                Taken { id, node, handle, is_writable: true, lock: lock_of_ten, is_private: true };
+            let taken = Taken {
+                id,
+                node,
+                handle,
+                is_writable: true,
+                lock: lock_of_ten,
+                is_private: true,
+                taking: Taking::default(),
+            };
             holders.locked(taken, Generation(0)).unwrap();
             holders.unlocked(id, lock(owner, 0, 4));
         }

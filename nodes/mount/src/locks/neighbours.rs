@@ -144,6 +144,14 @@ impl Neighbours {
         Neighbours { place, known: Mutex::new(known), loss: Notify::new() }
     }
 
+    /// [Surveys](Roll::survey) the locks of earlier mounts. Their holders may end as soon as ours answers.
+    pub fn survey(&self) {
+        let all = self.known.lock().all.clone();
+        let has_notes = |it: &&Arc<Neighbour>| matches!(it.notes, Notes::Register(_));
+        let earlier = all.iter().filter(|it| it.precedes_us()).filter(has_notes);
+        earlier.flat_map(|it| it.locks()).for_each(|it| it.lost.survey());
+    }
+
     /// Returns those that may have lost a lock. If there is news of how long our client may make changes, it is
     /// given to `tell`. While no mount comes or goes, this takes one `stat`, and a look at each register.
     pub fn look(&self, tell: impl FnOnce(Tick)) -> Vec<Arc<Neighbour>> {
@@ -361,6 +369,7 @@ impl Neighbour {
             process,
             generation: Generation(0),
             is_acknowledged: false,
+            taking: Default::default(),
         })
     }
 
@@ -413,6 +422,7 @@ mod tests {
             process: 6,
             generation: Generation(0),
             is_acknowledged: false,
+            taking: Default::default(),
         }
     }
 

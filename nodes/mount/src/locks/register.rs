@@ -17,6 +17,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
 use super::spans::Outline;
+use super::taking::Taking;
 use crate::caller::processes;
 
 /// The file begins with the [`Place`], and the [`Standing`]. Slots follow, of which a free one has only zeros.
@@ -208,11 +209,19 @@ pub struct Entry {
     pub generation: Generation,
     /// It is lost, and an operator has said that it need stop only its holders.
     pub is_acknowledged: bool,
+    /// An heir reads it from the register.
+    #[serde(skip)]
+    pub taking: Taking,
 }
 
 impl Entry {
     pub fn ino(&self) -> u64 {
         self.node.ino().0
+    }
+
+    /// The process that took it, and the one from which that had the descriptor.
+    pub fn takers(&self) -> impl Iterator<Item = u32> + use<> {
+        [self.process].into_iter().chain(self.taking.elder().map(|it| it.thread))
     }
 
     /// Whether its loss stops more than its holders.
@@ -236,6 +245,7 @@ impl Entry {
             self.is_writable.is_some(),
             self.is_writable == Some(true),
         ];
+        let [taken_at, taking @ ..] = self.taking.words();
         let mut bytes = encode([
             self.node.0,
             flags.into_iter().rfold(0, |bits, it| bits << 1 | u64::from(it)),
@@ -244,10 +254,11 @@ impl Entry {
             self.owner,
             self.bytes.sample,
             self.process.into(),
-            0,
+            taken_at,
             self.generation.0,
         ]);
-        bytes.resize(ID, 0);
+        bytes.extend(encode(taking));
+        debug_assert_eq!(bytes.len(), ID);
         bytes.push(self.id.map_or(NO_ID, |it| it.as_bytes().len() as u8));
         bytes.extend(id.as_bytes());
         bytes.resize(SLOT, 0);
@@ -255,7 +266,8 @@ impl Entry {
     }
 
     fn decode(slot: &[u8; SLOT]) -> Option<Entry> {
-        let [node, flags, first, last, owner, sample, process, _, generation] = decode(slot);
+        let [node, flags, first, last, owner, sample, process, at, generation, a, b, c] =
+            decode(slot);
         let [is_flock, is_private, is_exclusive, is_whole, is_acknowledged, has_mode, is_writable] =
             std::array::from_fn(|bit| flags >> bit & 1 == 1);
         (node != 0).then(|| Entry {
@@ -269,6 +281,7 @@ impl Entry {
             process: process as u32,
             generation: Generation(generation),
             is_acknowledged,
+            taking: Taking::of_words([at, a, b, c]),
         })
     }
 
@@ -412,6 +425,12 @@ impl Register {
         self.free.pop_if(|_| slot.is_none());
         self.slots = self.slots.max(used.0 + 1);
         Ok(used)
+    }
+
+    pub fn read(&self, slot: Slot) -> Option<Entry> {
+        let mut bytes = [0; SLOT];
+        self.file.as_ref()?.read_exact_at(&mut bytes, slot.offset()).ok()?;
+        Entry::decode(&bytes)
     }
 
     /// `None` frees the slot. If this fails, other mounts only refuse too much.

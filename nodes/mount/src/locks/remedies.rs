@@ -52,11 +52,11 @@ impl AllLostLocks {
         format!("all changes fail, since {holders} has lost its exclusive lock on {path}{more}")
     }
 
-    /// Never returns.
+    /// It spares those who only may be holders. Never returns.
     pub async fn keep_killing_holders(self) {
         loop {
             let locks = self.list_if(|stops_everybody| stops_everybody).await;
-            let holders = FxHashSet::from_iter(locks.into_iter().flat_map(|it| it.processes));
+            let holders = FxHashSet::from_iter(locks.into_iter().flat_map(|it| it.proven));
             if !holders.is_empty() {
                 Pool::Looks.run(move || kill_with_descendants(holders)).await;
             }

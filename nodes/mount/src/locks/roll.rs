@@ -1,12 +1,13 @@
 //! Some locks of one mount, and the processes that hold them.
 //!
-//! A process's own lock is held by the process that took it, while that has the file open. Linux does not show
-//! which descriptors lead to one open file description. So the lock of a description counts as held by every
-//! process that has the file open by the node on which it was taken, and likewise for writing or not.
+//! A process's own lock is held by the process that took it, while that has the file open. The lock of a description
+//! may be held by every process that has the file open by the node on which it was taken, and likewise for writing or
+//! not. Only a comparison with the descriptor that [took it](super::taking) clears such a process. One that is in doubt
+//! is stopped as a holder is, but never killed.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
-use baton_fuse::Device;
+use baton_fuse::{Descriptor, Device};
 use baton_protocol::Id;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::register::Entry;
 use super::spans::Spans;
 use crate::caller::mappers;
-use crate::caller::processes::{self, Descriptors};
+use crate::caller::processes::{self, Descriptors, Moment};
 
 /// A search that still finds new processes after so many passes is given up.
 const PASSES_MAX: usize = 64;
@@ -25,20 +26,43 @@ pub struct Roll {
     entries: Vec<Entry>,
     /// Places in `entries` by inode number, which is all that a descriptor shows at little cost.
     by_ino: FxHashMap<u64, Vec<usize>>,
-    /// The processes that took those which are not their own.
+    /// The processes that took any, and those from which they had the descriptor.
     takers: FxHashSet<u32>,
-    /// For each lock, the processes that are worth a look before a search of all: at first its taker. It is empty once
+    /// For each lock, the processes that are worth a look before a search of all: at first its takers. It is empty once
     /// a search has shown that there is no holder, since only a holder can hand a lock on.
     likely: Mutex<Vec<Vec<u32>>>,
+    /// The processes that are worth a [thorough](Depth::Thorough) look.
+    suspects: Mutex<FxHashSet<u32>>,
+    /// For each lock, the descriptors that have been compared with its own. They outlast that.
+    compared: Mutex<Vec<Vec<Compared>>>,
+    survey: Once,
 }
 
 /// The locks that processes hold, as far as they have been looked at.
 pub type Looks = FxHashMap<u32, FxHashSet<usize>>;
 
+#[derive(Clone, Copy)]
+struct Compared {
+    descriptor: Descriptor,
+    /// Its process had started by then, unlike the next with its number.
+    at: Moment,
+    has_the_lock: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Depth {
+    /// One table of descriptors.
+    Quick,
+    /// Those of all threads, and the mappings, which keep a description too. This can wait for a page.
+    Thorough,
+}
+
 struct Search {
     /// Each lock's holders.
     found: Vec<Vec<u32>>,
-    is_complete: bool,
+    has_seen_all: bool,
+    /// Some socket holds a descriptor, and Linux does not say of what.
+    has_any_in_flight: bool,
 }
 
 impl Roll {
@@ -50,9 +74,22 @@ impl Roll {
             .iter()
             .enumerate()
             .for_each(|(at, it)| by_ino.entry(it.ino()).or_default().push(at));
-        let takers = entries.iter().filter(|it| !it.is_private).map(|it| it.process).collect();
-        let likely = Mutex::new(entries.iter().map(|it| vec![it.process]).collect());
-        Arc::new(Roll { device, entries, by_ino, takers, likely })
+        let witnesses = |Entry { taking, .. }: &Entry| {
+            let at = taking.at;
+            let all = taking.witnesses();
+            all.map(|descriptor| Compared { descriptor, at, has_the_lock: true }).collect()
+        };
+        let suspects = entries.iter().filter(|it| !it.is_private).map(|it| it.process);
+        Arc::new(Roll {
+            device,
+            by_ino,
+            takers: entries.iter().flat_map(Entry::takers).collect(),
+            likely: Mutex::new(entries.iter().map(|it| it.takers().collect()).collect()),
+            suspects: Mutex::new(suspects.collect()),
+            compared: Mutex::new(entries.iter().map(witnesses).collect()),
+            survey: Once::new(),
+            entries,
+        })
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -70,42 +107,140 @@ impl Roll {
 
     /// The processes that hold all of `lost` by one of these.
     pub fn successors(&self, lost: &Entry) -> impl Iterator<Item = u32> {
-        let all = self.by_ino.get(&lost.ino()).into_iter().flatten().map(|at| &self.entries[*at]);
+        let all = self.places(lost.ino()).map(|at| &self.entries[at]);
         all.filter(|it| it.bytes.is_whole && lost.may_be_a(it.kind))
             .filter(|it| Spans::from(it.bytes).cover(&lost.bytes.into()))
             .map(|it| it.process)
     }
 
-    /// The places of the locks that this process holds. It takes no longer for there being very many others.
-    pub fn held_by(&self, process: u32, thread: u32) -> FxHashSet<usize> {
+    fn places(&self, ino: u64) -> impl Iterator<Item = usize> {
+        self.by_ino.get(&ino).into_iter().flatten().copied()
+    }
+
+    /// The locks that this process may count on, each with its holder: its own, and those that an ancestor had
+    /// when it started the next in line.
+    pub fn counted_on_by(&self, process: u32, thread: u32) -> Vec<(&Entry, u32)> {
+        let own = self.held_by(process, thread).into_iter();
+        let mut all = Vec::from_iter(own.map(|at| (&self.entries[at], process)));
+        let mut child = process;
+        while let Some(parent) = processes::parent_of(child) {
+            if self.takers.contains(&parent) {
+                let started = processes::start_of(child);
+                let held = self.held_by(parent, parent).into_iter().map(|at| &self.entries[at]);
+                let older =
+                    held.filter(|it| started.is_none_or(|started| it.taking.since <= started));
+                all.extend(older.map(|it| (it, parent)));
+            }
+            child = parent;
+        }
+        all
+    }
+
+    /// The places of the locks that this process may hold. It takes no longer for there being very many others.
+    fn held_by(&self, process: u32, thread: u32) -> FxHashSet<usize> {
+        let is_suspect = self.suspects.lock().contains(&process);
+        self.look_at(process, thread, if is_suspect { Depth::Thorough } else { Depth::Quick }).0
+    }
+
+    /// The same, and whether it has a socket with descriptors in it.
+    fn look_at(&self, process: u32, thread: u32, depth: Depth) -> (FxHashSet<usize>, bool) {
         let is_taker = |at: &usize| self.entries[*at].process == process;
-        let Some(descriptors) = Descriptors::of_process(thread) else {
+        let Some(first) = Descriptors::of_process(thread) else {
             let may_hold = !processes::has_ended(process);
-            return (0..self.entries.len()).filter(|at| may_hold && is_taker(at)).collect();
+            return (
+                (0..self.entries.len()).filter(|at| may_hold && is_taker(at)).collect(),
+                false,
+            );
         };
-        let places = |ino| self.by_ino.get(&ino).into_iter().flatten().copied();
-        let open = descriptors.inos().flat_map(places).filter(|at| {
-            let Entry { is_private, node, is_writable, .. } = self.entries[*at];
-            (!is_private || is_taker(at))
-                && descriptors.has(self.device, node, is_writable) != Some(false)
+        let (mut held, mut tables) = (FxHashSet::default(), vec![first]);
+        if depth == Depth::Thorough {
+            tables.extend(tables[0].others_of(process));
+            for (ino, is_writable) in mappers::files(process, self.device) {
+                held.extend(self.places(ino).filter(|at| {
+                    let entry = &self.entries[*at];
+                    !entry.is_private
+                        && entry.is_writable.zip(is_writable).is_none_or(|it| it.0 == it.1)
+                }));
+            }
+        }
+        for table in &tables {
+            held.extend(table.inos().flat_map(|ino| self.places(ino)).filter(|at| {
+                let Entry { is_private, node, is_writable, .. } = self.entries[*at];
+                let may_have_it = |it: Descriptor| self.has_the_lock(*at, it) != Some(false);
+                let open = || table.of_node(self.device, node, is_writable);
+                (!is_private || is_taker(at))
+                    && open().is_none_or(|all| all.into_iter().any(may_have_it))
+            }));
+        }
+        (held, tables.iter().any(|it| it.has_any_in_flight))
+    }
+
+    /// Whether a descriptor of the lock's node is of the description that has the lock, if a comparison tells.
+    fn has_the_lock(&self, at: usize, descriptor: Descriptor) -> Option<bool> {
+        let (known, now) = (self.compared.lock()[at].clone(), Moment::now());
+        let has_the_lock = known.iter().find_map(|other| {
+            let is_the_same = descriptor.is_the_same_as(other.descriptor)?;
+            // Its process may have ended, or have opened something else under its number.
+            let is_as_it_was = || {
+                processes::start_of(other.descriptor.thread).is_some_and(|it| it <= other.at)
+                    && processes::leads_to(other.descriptor, self.device, self.entries[at].node)
+            };
+            ((is_the_same || other.has_the_lock) && is_as_it_was())
+                .then_some(is_the_same && other.has_the_lock)
+        })?;
+        let known = &mut self.compared.lock()[at];
+        if known.iter().all(|it| it.descriptor != descriptor) {
+            known.retain(|it| !processes::has_ended(it.descriptor.thread));
+            known.push(Compared { descriptor, at: now, has_the_lock });
+        }
+        Some(has_the_lock)
+    }
+
+    /// Whether one of its [holders](Roll::holders) is known to be one. One user's lock condemns nobody else's process,
+    /// even if it was taken through a descriptor that came from that.
+    pub fn is_proven(&self, at: usize, process: u32) -> bool {
+        let entry @ Entry { node, is_writable, taking, .. } = &self.entries[at];
+        let has_the_lock = || {
+            let open =
+                Descriptors::of_process(process)?.of_node(self.device, *node, *is_writable)?;
+            Some(open.into_iter().any(|it| self.has_the_lock(at, it) == Some(true)))
+        };
+        let is_theirs = || taking.user == 0 || processes::runs_as(process, taking.user);
+        entry.id.is_some()
+            && (entry.process == process
+                || is_theirs() && (taking.is_alone || has_the_lock() == Some(true)))
+    }
+
+    /// Tells the holders of locks from those who only have their files open, while the takers still show which is which.
+    pub fn survey(&self) {
+        let is_due = |it: &Entry| !it.taking.is_alone && it.taking.witnesses().next().is_some();
+        self.survey.call_once(|| {
+            if self.stopping_everybody().iter().any(is_due) {
+                let found = self.search(Depth::Quick).found;
+                let likely = &mut *self.likely.lock();
+                likely
+                    .iter_mut()
+                    .zip(found)
+                    .filter(|it| !it.1.is_empty())
+                    .for_each(|it| *it.0 = it.1);
+            }
         });
-        // A mapping keeps a description too. To look for one can wait for a page, so only takers are asked.
-        let mapped = self.takers.contains(&process).then(|| mappers::inos(process, self.device));
-        let mapped = mapped.into_iter().flatten().flat_map(places);
-        open.chain(mapped.filter(|at| is_taker(at) && !self.entries[*at].is_private)).collect()
     }
 
     /// Those of the lock in this place, though perhaps not all of them. `None` if it is sure to have none.
     pub fn holders(&self, at: usize, looks: &mut Looks) -> Option<Vec<u32>> {
+        self.survey();
         let likely = &mut *self.likely.lock();
         let mut holders = likely[at].clone();
         holders
             .retain(|it| looks.entry(*it).or_insert_with(|| self.held_by(*it, *it)).contains(&at));
         if holders.is_empty() && !likely[at].is_empty() {
-            let Search { found, is_complete } = self.search();
+            let Search { found, has_seen_all, has_any_in_flight } = self.search(Depth::Thorough);
             holders = found[at].clone();
-            for (likely, found) in likely.iter_mut().zip(found) {
-                if is_complete || !found.is_empty() {
+            self.suspects.lock().extend(found.iter().flatten());
+            for ((likely, found), entry) in likely.iter_mut().zip(found).zip(&self.entries) {
+                let may_be_in_flight = has_any_in_flight && !entry.is_private;
+                if !found.is_empty() || has_seen_all && !may_be_in_flight {
                     *likely = found;
                 }
             }
@@ -113,25 +248,30 @@ impl Roll {
         Some(holders).filter(|_| !likely[at].is_empty())
     }
 
-    /// A holder may fork and end while we look. So the search is complete only with a pass that finds no new process.
-    /// On a crowded machine it takes seconds.
-    fn search(&self) -> Search {
+    /// A holder may fork and end while we look. So the search has seen all only with a pass that finds no new process.
+    /// On a crowded machine it takes seconds. It is never thorough with strangers in containers, since any that is frozen
+    /// could hold it up.
+    fn search(&self, depth: Depth) -> Search {
         // We may have inherited a descriptor from whoever started us, and count on no lock.
         let mut seen = processes::with_descendants(vec![std::process::id()]);
-        let mut found = vec![Vec::new(); self.entries.len()];
-        let is_complete = (0..PASSES_MAX).any(|_| {
-            let mut new = match self.takers.is_empty() {
-                true => Vec::from_iter(self.entries.iter().map(|it| it.process)),
+        let (mut found, mut has_any_in_flight) = (vec![Vec::new(); self.entries.len()], false);
+        let has_seen_all = (0..PASSES_MAX).any(|_| {
+            let mut new = match self.entries.iter().all(|it| it.is_private) {
+                true => Vec::from_iter(self.takers.iter().copied()),
                 false => processes::all().collect(),
             };
             new.retain(|it| seen.insert(*it));
             for process in &new {
-                self.held_by(*process, *process)
-                    .into_iter()
-                    .for_each(|at| found[at].push(*process));
+                let is_close =
+                    || self.takers.contains(process) || !processes::is_contained(*process);
+                let depth =
+                    if depth == Depth::Thorough && is_close() { depth } else { Depth::Quick };
+                let (held, is_passing_any) = self.look_at(*process, *process, depth);
+                held.into_iter().for_each(|at| found[at].push(*process));
+                has_any_in_flight |= is_passing_any && depth == Depth::Thorough;
             }
             new.is_empty()
         });
-        Search { found, is_complete }
+        Search { found, has_seen_all, has_any_in_flight }
     }
 }

@@ -47,6 +47,14 @@ impl Spans {
         self.0.splice(met, new.into_iter().flatten());
     }
 
+    /// As a shard counts them, which joins those that touch.
+    pub fn count(&self) -> usize {
+        let touch = |one: &Span, next: &Span| {
+            one.last + 1 == next.first && one.is_exclusive == next.is_exclusive
+        };
+        self.0.chunk_by(touch).count()
+    }
+
     pub fn outline(&self) -> Option<Outline> {
         let (first, last) = (self.0.first()?.first, self.0.last()?.last);
         let Span { first: sample, is_exclusive, .. } =

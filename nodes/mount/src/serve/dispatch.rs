@@ -32,6 +32,8 @@ impl FileSystem {
     ) -> Result<Answer> {
         use Operation::*;
         let RequestContext { node, id, .. } = context;
+        // Locks and shares are of the machine's users, whoever those are to the servers.
+        let local @ Caller { uid: user, .. } = caller;
         let (caller, operation) = match self.squash {
             Some(_) => Squash::demote(caller, operation),
             None => (caller, operation),
@@ -68,9 +70,11 @@ impl FileSystem {
                 names.make(&context, caller, name(it)?, link, 0).await.map(Answer::Made)
             }
             Create { name: it, mode, umask, flags } => {
+                locks.check_room(user, None)?;
                 let (found, open) =
                     names.create(&context, caller, name(it)?, new(mode, 0), umask, flags).await?;
                 Box::pin(files.admit_opener(&open, caller)).await?;
+                locks.opened(user, &open);
                 Ok(Answer::Created(found, open))
             }
             Link { name: it, target } => {
@@ -140,9 +144,11 @@ impl FileSystem {
             }
 
             Open { flags } => {
+                locks.check_room(user, Some(id))?;
                 files.until_created(node, caller.thread).await;
                 let open = files.open(node, id, flags).await?;
                 Box::pin(files.admit_opener(&open, caller)).await?;
+                locks.opened(user, &open);
                 Ok(Answer::File(open))
             }
             Read { handle, offset, size, flags } => {
@@ -160,8 +166,8 @@ impl FileSystem {
             Write(piece) => {
                 let open = files.get(piece.handle)?;
                 // A database recovers by reading its files, which a lost write would forbid on this machine.
-                let is_of_a_database =
-                    open.may_be_stored_into() && locks.holders.locks_records(piece.lock_owner);
+                let is_of_a_database = open.may_be_stored_into()
+                    && locks.holders.locks_records(open.file.id(), &piece);
                 let _unbuffered = is_of_a_database.then(|| open.file.unbuffered());
                 let count = Box::pin(files.write(&open, &piece)).await?;
                 let end = piece.offset + count as u64;
@@ -194,7 +200,7 @@ impl FileSystem {
             Flush { handle, lock_owner } => {
                 let open = files.get(handle)?;
                 let written = files.close(&open).await;
-                locks.closed_by(&open, lock_owner).await;
+                locks.closed_by((&open, handle), caller.thread, lock_owner).await;
                 done(written)
             }
             Release { handle } => {
@@ -203,7 +209,7 @@ impl FileSystem {
             }
 
             TestLock(lock) => locks.test_lock(lock).await.map(Answer::Conflict),
-            SetLock { request, .. } => done(locks.set_lock(caller, request, listener).await),
+            SetLock { request, .. } => done(locks.set_lock(local, request, listener).await),
             Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
         }
     }

@@ -1,0 +1,159 @@
+"""Who counts as the holder of a lost lock, and who does not."""
+import os, signal, subprocess, time
+from harness import case, error_of, put
+from helpers.locks import Worker, kill_and_mount_again, lose_a_lock
+from helpers.processes import wait_until
+from helpers.users import ARTIST, OTHER
+
+PROMISE = "N93"
+LEASE = ("--servers", "1", "--write-lease", "6s")
+KILLING = (*LEASE, "--mount-options", "kill_lock_holders")
+
+
+def shell(c, user, script):
+    """It has run the script in mount A, and sleeps."""
+    process = subprocess.Popen(["sh", "-ec", script + "; cd /; echo; exec sleep 600"], cwd=c.a, user=user, stdout=subprocess.PIPE)
+    assert process.stdout.readline()
+    return process
+
+
+def makes_a_file(c):
+    return not error_of(put, c.a + "/frame", b"x")
+
+
+def readers_are_killed(c, fault):
+    put(c.a + "/config", b"x"), os.chmod(c.a + "/config", 0o644)
+    readers = {"root's": shell(c, 0, "exec 3<config")}
+    holder = shell(c, ARTIST, "exec 9<config; flock 9")
+    readers |= {"another user's": shell(c, OTHER, "exec 3<config"), "the same user's": shell(c, ARTIST, "exec 9<config")}
+    fault(c)
+    if not wait_until(lambda: holder.poll() == -signal.SIGKILL and makes_a_file(c), 60):
+        return "the holder of a lost lock was not killed, or readers of its file kept the node from working"
+    time.sleep(1)
+    if killed := [whose for whose, it in readers.items() if it.poll() is not None]:
+        return f"{' and '.join(killed)} reader had no lock, and was killed"
+
+
+@case(*KILLING, bug="S3804")
+def readers_of_a_locked_file_are_killed_after_an_expiry(c):
+    return readers_are_killed(c, lambda c: c.expire())
+
+
+@case(*KILLING, bug="S3804")
+def readers_of_a_locked_file_are_killed_after_a_crash(c):
+    return readers_are_killed(c, kill_and_mount_again)
+
+
+@case(*KILLING, bug="S3804")
+def task_that_locks_what_it_has_inherited_has_roots_agent_killed(c):
+    put(c.a + "/config", b"x")
+    agent = shell(c, 0, f"exec 9<config; setpriv --reuid {ARTIST} flock 9")
+    c.expire(), time.sleep(2)
+    if agent.poll() is not None:
+        return "a user had locked a descriptor that came from root's process, and that was killed"
+
+
+@case(*KILLING, bug="S3804")
+def daemon_is_spared_though_nobody_else_has_its_locked_file_open(c):
+    put(c.a + "/config", b"x")
+    shell(c, ARTIST, "exec 9<config; flock 9; (cd /; sleep 600 &); exec 9<&-")
+    kill_and_mount_again(c)
+    if not wait_until(lambda: makes_a_file(c), 60):
+        return "only a daemon had the descriptor of a lost lock, and it was not killed"
+
+
+@case(*LEASE, bug="W43")
+def opener_is_taken_for_the_holder_of_a_shared_flock(c):
+    put(c.a + "/queue", b"")
+    opener = Worker(c)
+    opener.does("old = os.open(path, os.O_RDWR)")
+    lose_a_lock(c, "fcntl.flock(old, fcntl.LOCK_SH)")
+    if (error := opener.tries(f"put({c.a + '/job'!r}, b'A')")) != "None":
+        return f"a process that had never had a lock got {error}"
+
+
+@case(*LEASE, bug="W43", fails="always")
+def opener_is_taken_for_the_holder_of_a_flock_that_has_ended_with_its_mount(c):
+    opener, holder = Worker(c), Worker(c)
+    opener.does("old = os.open(path, os.O_RDWR | os.O_CREAT)")
+    holder.does("old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX)")
+    c.signal("mount-0", signal.SIGKILL), holder.does("error_of(os.close, old)"), kill_and_mount_again(c)
+    if (error := opener.tries(f"put({c.a + '/job'!r}, b'A')")) != "None":
+        return f"a process that had never had a lock got {error} on the next mount"
+
+
+@case(*LEASE, bug="L4461")
+def heir_of_a_lock_is_cleared_by_a_descriptor_that_has_been_opened_again(c):
+    """As a shell does in a loop, its taker has another description under the same number."""
+    holder = Worker(c)
+    holder.does("old = os.open(path, os.O_RDWR | os.O_CREAT); fcntl.flock(old, fcntl.LOCK_EX); child(time.sleep, 600)")
+    holder.does("new = os.open(path, os.O_RDWR); os.dup2(new, old); os.close(new)")
+    kill_and_mount_again(c)
+    holder.does("error_of(os.close, old)")
+    if makes_a_file(c):
+        return "a child still had the descriptor of a lost exclusive lock, and changes were made"
+
+
+def hidden_holder(c, hide, let_go):
+    """The mount dies under a lock whose description is then in no process's own table."""
+    holder = Worker(c)
+    holder.does("put(path, bytes(4096)); old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX)")
+    holder.does(hide), holder.does("os.close(old)")
+    kill_and_mount_again(c)
+    if makes_a_file(c):
+        return "a lost exclusive lock still had its description, and changes were made"
+    holder.does(let_go)
+    if not wait_until(lambda: makes_a_file(c), 60):
+        return "the description of a lost lock had gone, and changes still failed"
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_socket_stops_nobody(c):
+    hide = "import socket; ours, theirs = socket.socketpair(); socket.send_fds(ours, [b'x'], [old])"
+    return hidden_holder(c, hide, "ours.close(); theirs.close()")
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_threads_own_table_stops_nobody(c):
+    hide = """import threading
+is_apart, may_end = threading.Event(), threading.Event()
+background(lambda: (libc.unshare(0x400), is_apart.set(), may_end.wait())); is_apart.wait()"""
+    return hidden_holder(c, hide, "may_end.set()")
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_childs_mapping_stops_nobody(c):
+    hide = """has_mapped, mapped = os.pipe()
+heir = child(lambda: (libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, old, None), os.close(old), os.write(mapped, b'x'), time.sleep(600)))
+os.read(has_mapped, 1)"""
+    return hidden_holder(c, hide, "os.kill(heir, signal.SIGKILL)")
+
+
+def children_go_on(c, fault):
+    """They have no descriptor of the locked file, as under `flock --close`."""
+    put(c.a + "/queue", b"")
+    holder = Worker(c)
+    holder.does(f"""import subprocess
+def start():
+    return subprocess.Popen(['sh', '-c', 'read it; (echo A > {c.a}/job)'], stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
+def check(helper, may_write):
+    helper.communicate(b'\\n')
+    if (helper.returncode == 0) != may_write:
+        raise OSError(22, 'wrong')
+old = os.open(path, os.O_RDONLY); fcntl.lockf(old, fcntl.LOCK_SH); helper = start()""")
+    fault(c)
+    if holder.tries("check(helper, False); check(start(), False)") != "None":
+        return "a process had lost a shared lock, and its children made changes"
+    assert makes_a_file(c)
+    if holder.tries("error_of(os.close, old); check(start(), True)") != "None":
+        return "a process had given up its lost lock, and its child could make no change"
+
+
+@case(*LEASE, bug="L4462")
+def children_outlast_a_shared_lock_that_has_expired(c):
+    return children_go_on(c, lambda c: c.expire())
+
+
+@case(*LEASE, bug="L4462")
+def children_outlast_the_shared_lock_of_a_dead_mount(c):
+    return children_go_on(c, kill_and_mount_again)
