@@ -3,7 +3,8 @@
 //! Nothing is answered before most keepers have noted the state of the store that it rests on. So whoever hears
 //! from most keepers learns of that state, provided that none of them has forgotten. A keeper that has restarted
 //! may have, and cannot know. It counts again once a caller that has been vouched for has **caught it up**.
-//! Until most have, as after a power cut, all keepers must be heard, of which one may then be wrong.
+//! Until most have, as after a power cut, so many must be heard that two of them have the note, of which one may
+//! then be wrong. That takes all of three or four, and four of five.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -295,6 +296,10 @@ impl Notes {
         self.peers.values().any(|peer| peer.told.is_some_and(|it| it.stamp == stamp))
     }
 
+    pub fn most_swaps_told(&self) -> u64 {
+        self.peers.values().filter_map(|it| Some(it.told?.stamp.swaps)).max().unwrap_or_default()
+    }
+
     pub fn compare(&self, seen: Seen) -> Comparison {
         let told = self.peers.values().filter_map(|peer| peer.told);
         match told.filter(|told| !seen.stamp.follows(told.stamp)).map(|told| told.look).min() {
@@ -332,9 +337,10 @@ impl Notes {
             || self.each(keepers).filter_map(|it| it.known.as_ref()).filter(|it| counts(it));
         let are_most = |least| is_most(known().filter(|it| it.standing >= least).count(), keepers);
         let least = if is_off(Defence::EmptyDisksDoNotVouch) { Standing::Empty } else { least };
-        let are_all =
-            known().count() == keepers.len() || is_off(Defence::RestartedKeepersDoNotVouch);
-        are_most(Standing::Current) || are_all && are_most(least)
+        // Only half of an even set need have noted the first swap of the next set.
+        let have_two = known().count() >= keepers.len().min(keepers.len() / 2 + 2)
+            || is_off(Defence::RestartedKeepersDoNotVouch);
+        are_most(Standing::Current) || have_two && are_most(least)
     }
 
     /// The latest stamp that these keepers have told of, once all have answered and at most one lacks its disk.

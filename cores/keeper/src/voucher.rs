@@ -99,6 +99,11 @@ impl Voucher {
         self.notes.has_told_of(stamp)
     }
 
+    /// The highest that a keeper has told of.
+    pub fn highest_count(&self) -> u64 {
+        self.notes.most_swaps_told()
+    }
+
     pub fn heard(&mut self, now: Tick, from: &KeeperName, message: FromKeeper) {
         self.notes.heard(now, from, message);
     }

@@ -9,6 +9,7 @@ use stateright::Model;
 const LEAST: Scope = Scope {
     design: Design::AllOfThree,
     keepers: 3,
+    vouchers: 3,
     records: 1,
     successors: 1,
     swaps: 0,
@@ -28,6 +29,9 @@ const GOES_BACK: Scope = Scope { store: Store::GoesBack, swaps: 1, ..LEAST };
 const RESTORED: Scope =
     Scope { store: Store::Restored, disks: Disks::OneBad, swaps: 1, no_segments: true, ..LEAST };
 const FOURTH_KEEPER: Scope = Scope { keepers: 4, swaps: 2, disks: Disks::Sound, ..RESTORED };
+const FOUR_VOUCH: Scope =
+    Scope { keepers: 4, vouchers: 4, store: Store::RestoredInAPowerCut, ..RESTORED };
+const FIVE_VOUCH: Scope = Scope { keepers: 5, vouchers: 5, ..FOUR_VOUCH };
 
 fn is_safe(scopes: &[Scope]) {
     for &scope in scopes {
@@ -52,6 +56,11 @@ fn no_fault_of_servers_and_keepers_takes_an_answer_back() {
 #[test]
 fn a_store_that_goes_back_is_not_served() {
     is_safe(&[GOES_BACK, RESTORED]);
+}
+
+#[test]
+fn four_of_five_keepers_vouch_after_a_power_cut() {
+    is_safe(&[FIVE_VOUCH]);
 }
 
 #[test]
@@ -81,6 +90,7 @@ fn without_any_one_rule_something_goes_wrong() {
             | SealsReturnTheNote => GOES_BACK,
             KeepersRefuseForks => Scope { no_segments: true, ..GOES_BACK },
             SuccessorsNoteAFirstSwap => Scope { no_segments: true, successors: 2, ..GOES_BACK },
+            HalfOfAnEvenSetMayHaveNoted => FOUR_VOUCH,
             RestartedKeepersDoNotVouch | OnlyAnOperatorFounds => RESTORED,
             EmptyDisksDoNotVouch => Scope { disks: Disks::TwoLost, ..RESTORED },
             CatchingUpTakesAFreshLook => continue,

@@ -21,9 +21,12 @@ pub use self::world::{Step, World};
 pub struct Scope {
     #[arg(long, value_enum, default_value_t = Design::AllOfThree)]
     pub design: Design,
-    /// Three, or four with a spare
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=4))]
+    /// Beyond three, they are spares
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=5))]
     pub keepers: u8,
+    /// So many of them vouch at first, for a store that can go back
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=5))]
+    pub vouchers: u8,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..=3))]
     pub records: u8,
     #[arg(long, default_value_t = 1)]
@@ -75,6 +78,8 @@ pub enum Store {
     Sound,
     /// It goes back once, while no server runs
     Restored,
+    /// The same, and all keepers restart
+    RestoredInAPowerCut,
     /// It goes back once, at any moment
     GoesBack,
 }
@@ -104,7 +109,10 @@ pub enum Rule {
     KeepersRefuseForks,
     /// A successor has a predecessor's first swap noted before it builds on that.
     SuccessorsNoteAFirstSwap,
+    /// It takes two more than half of them: all of three or four, and four of five.
     RestartedKeepersDoNotVouch,
+    /// Three of four are too few, since only two of them need have noted the first swap of the next set.
+    HalfOfAnEvenSetMayHaveNoted,
     EmptyDisksDoNotVouch,
     OnlyAnOperatorFounds,
     CatchingUpTakesAFreshLook,

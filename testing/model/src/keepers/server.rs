@@ -3,7 +3,7 @@
 use super::keeper::{Identity, Stamp, Standing};
 use super::{Design, Rule, Scope};
 
-pub const KEEPERS_MAX: usize = 4;
+pub const KEEPERS_MAX: usize = 5;
 pub const RECORDS_MAX: usize = 3;
 
 /// For each position the term of its record, or zero.
@@ -103,7 +103,11 @@ impl Server {
         let keepers = self.index.keepers;
         let are_most =
             |least| self.are_most(keepers, |it| it.noted >= swap && it.standing >= least);
-        let are_all = self.count(keepers, |it| it.noted >= swap) == keepers.count_ones();
+        let needed = match scope.keeps(Rule::HalfOfAnEvenSetMayHaveNoted) {
+            true => keepers.count_ones() / 2 + 2,
+            false => keepers.count_ones().div_ceil(2) + 1,
+        };
+        let have_two = self.count(keepers, |it| it.noted >= swap) >= needed;
         let least = if scope.keeps(Rule::EmptyDisksDoNotVouch) {
             Standing::Restarted
         } else {
@@ -114,7 +118,7 @@ impl Server {
             || !scope.keeps(Rule::KeepersVouchForTheStore)
             || has_found_no_index && !scope.keeps(Rule::AMissingIndexIsNoConsent)
             || are_most(Standing::Current)
-            || (are_all || !scope.keeps(Rule::RestartedKeepersDoNotVouch)) && are_most(least)
+            || (have_two || !scope.keeps(Rule::RestartedKeepersDoNotVouch)) && are_most(least)
     }
 
     /// The swap that keepers must note before it builds on the index that it has read. The first owner's is noted.

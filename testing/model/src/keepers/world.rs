@@ -4,8 +4,6 @@ use super::keeper::{Found, Keeper, Stamp, Standing};
 use super::server::{Index, KEEPERS_MAX, Known, Members, Phase, Records, Sealed, Server};
 use super::{Disks, Rule, Scope, Store};
 
-const FIRST_THREE: u8 = 0b111;
-
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct World {
     index: Index,
@@ -80,8 +78,10 @@ fn is_last(scope: &Scope, server: usize) -> bool {
 impl World {
     pub(super) fn new(scope: &Scope) -> World {
         let stamp = Stamp { term: 1, first_swap: 1, swaps: 1, end: 0 };
-        let members = [0, 1, 2, 3].map(|it| (it < 3 && !scope.no_segments).then(Default::default));
-        let keepers = if scope.needs_vouching() { FIRST_THREE } else { (1 << scope.keepers) - 1 };
+        let members =
+            std::array::from_fn(|it| (it < 3 && !scope.no_segments).then(Default::default));
+        let keepers =
+            (1 << if scope.needs_vouching() { scope.vouchers } else { scope.keepers }) - 1;
         let index = Index { stamp, keepers, members, ..Index::default() };
         let known =
             Known { standing: Standing::Current, is_fresh: true, noted: 1, ..Known::default() };
@@ -139,7 +139,10 @@ impl World {
                 steps.extend(others.map(|keepers| ChangeKeepers { server, keepers }));
             }
         }
-        steps.extend((self.servers.len() <= scope.successors.into()).then_some(Claim));
+        // The last successor is kept for after the power cut, which would only kill it.
+        let is_cut_to_come = scope.store == Store::RestoredInAPowerCut && !self.has_gone_back;
+        let claims = usize::from(scope.successors).saturating_sub(is_cut_to_come.into());
+        steps.extend((self.servers.len() <= claims).then_some(Claim));
         if self.restarts < scope.restarts {
             steps.extend(keepers.flat_map(|keeper| {
                 [Found::Whole, Found::Torn].map(|found| Restart { keeper, found })
@@ -243,14 +246,7 @@ impl World {
             }
             Step::PowerCut { torn } => {
                 self.restarts += 1;
-                self.servers.iter_mut().for_each(Server::die);
-                for (number, keeper) in self.keepers[..scope.keepers.into()].iter_mut().enumerate()
-                {
-                    keeper.restart(
-                        scope,
-                        if torn >> number & 1 == 1 { Found::Torn } else { Found::Whole },
-                    )?;
-                }
+                self.cut_the_power(scope, torn)?;
             }
             Step::BadDisk { keeper, found } => {
                 self.bad_disks += 1;
@@ -258,8 +254,10 @@ impl World {
             }
             Step::GoBack { swaps } => {
                 (self.index, self.has_gone_back) = (std::mem::take(&mut self.earlier)[swaps], true);
-                if scope.store == Store::Restored {
-                    self.servers.iter_mut().for_each(Server::die);
+                match scope.store {
+                    Store::Restored => self.servers.iter_mut().for_each(Server::die),
+                    Store::RestoredInAPowerCut => self.cut_the_power(scope, 0)?,
+                    Store::Sound | Store::GoesBack => {}
                 }
             }
         }
@@ -278,6 +276,14 @@ impl World {
             }
         }
         Some(())
+    }
+
+    fn cut_the_power(&mut self, scope: &Scope, torn: u8) -> Option<()> {
+        self.servers.iter_mut().for_each(Server::die);
+        let keepers = self.keepers[..scope.keepers.into()].iter_mut();
+        (0..).zip(keepers).try_for_each(|(number, keeper)| {
+            keeper.restart(scope, if torn >> number & 1 == 1 { Found::Torn } else { Found::Whole })
+        })
     }
 
     /// A server that hears of a later state reads the index again or stops, and is then as one that starts later.
