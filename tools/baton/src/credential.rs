@@ -119,6 +119,8 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
                 let store = FileSystem::open_even_if_damaged(&url).await?;
                 let role = (role, Identities { users, groups }, scope_of(&*store, &volumes).await?);
                 issue(&*store, &name, role, valid_for, &file).await?;
+                // It is issued even if the store is damaged.
+                let _ = baton_server::note_credentials(&url).await;
             }
             say!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
         }

@@ -7,11 +7,12 @@ mod levels;
 mod past;
 #[cfg(test)]
 mod pinned;
+pub mod salvage;
 
 use baton_keeper::Index;
 use baton_keeper::index::Run;
 use baton_protocol::codec::{Damaged, unseal_bytes};
-use baton_protocol::{Id, Ino, ShardId};
+use baton_protocol::{Id, Ino};
 
 pub use self::contents::{BornFile, Contents};
 pub use self::inventory::Inventory;
@@ -20,7 +21,7 @@ pub use self::levels::level_needed;
 pub use self::past::{PastValue, Version, has_past_keys};
 use crate::format::{Checkpoint, Claim, Head, OLDER, PageId, StoredPage, open};
 use crate::log::{Record, record_key};
-use crate::state::{Edit, State};
+use crate::state::State;
 
 /// Every key that a shard writes begins with one of these.
 pub const PREFIXES: [&str; 7] = ["dir/", "leaf/", "log/", "snap/", "shard/", "index/", "run/"];
@@ -49,21 +50,6 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
     page.entries()?.try_for_each(|entry| contents.add(home.ok_or(Damaged::Malformed)?, entry))?;
     let files = contents.files.iter().map(|file| (file.id, Ino(file.id.serial())));
     Ok(home.zip(contents.directory.map(|inode| inode.ino)).into_iter().chain(files).collect())
-}
-
-/// Whether this record may be replayed on a store that lacks the pages which were written before it. A move hands
-/// over only what is not yet in pages, and the exporter forgets the rest. Of a snapshot, or of a part of a long
-/// group, that has not been shown.
-pub fn needs_no_later_pages(shard: ShardId, position: u64, body: &[u8]) -> bool {
-    let needs_them = |edit: &Edit| {
-        use Edit::*;
-        matches!(
-            edit,
-            Export { .. } | Delivered { .. } | Import { .. } | PrecopyBuffer { .. } | Snapshot(_)
-        )
-    };
-    open::<Record>(&record_key(shard, position), body)
-        .is_ok_and(|it| !it.is_a_part() && !it.edits.iter().any(needs_them))
 }
 
 /// The records in an index or in a run.

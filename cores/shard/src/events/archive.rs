@@ -312,7 +312,7 @@ impl Archive {
 }
 
 impl Segment {
-    fn of(events: &[Event]) -> Segment {
+    pub(crate) fn of(events: &[Event]) -> Segment {
         let last = events.iter().map(|it| it.time).max().unwrap_or_default();
         Segment { count: events.len() as u32, last, events: Packed::of(events) }
     }

@@ -10,7 +10,6 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Name, Op};
 
 pub use self::archive::Archive;
-#[cfg(test)]
 pub use self::archive::Segment;
 use crate::context::Context;
 use crate::state::{Edit, EventEdit, Step};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_protocol::codec::{Damaged, decode_stored};
 use baton_protocol::{ForeignTick, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,16 @@ impl Stored for Record {
 }
 
 impl Record {
+    /// Gives the record with a group's last part all of the group's edits. `parts` gathers the earlier ones.
+    pub fn join(&mut self, parts: &mut Vec<u8>) -> Result<(), Damaged> {
+        let Some(part) = self.part.take() else { return Ok(()) };
+        parts.extend_from_slice(&part.bytes);
+        if part.is_last {
+            self.edits = decode_stored(&std::mem::take(parts))?;
+        }
+        if self.is_sound() { Ok(()) } else { Err(Damaged::Malformed) }
+    }
+
     pub fn is_a_part(&self) -> bool {
         self.part.is_some()
     }

@@ -101,6 +101,23 @@ impl Authority {
         Ok(pem)
     }
 
+    /// So many have been issued, of which the store has lost the last. Those are listed again, and revoked, since
+    /// nobody knows any more whose they are. Returns how many that were.
+    pub fn revoke_the_lost(&mut self, count: u64) -> usize {
+        let lost = self.issued.len() as u64 + 1..=count;
+        self.unconfirmed.extend(lost.clone());
+        self.issued.extend(lost.clone().map(|serial| Issued {
+            name: "(lost)".into(),
+            serial,
+            role: Role::ReadOnly,
+            identities: Identities::all_but_root(),
+            expires: Timestamp(0),
+            revoked: true,
+            scope: Scope::default(),
+        }));
+        lost.count()
+    }
+
     fn renewed_by(&self, new: &Issued) -> Ids {
         let renewed = self.issued.iter().filter(|old| !old.revoked && old.terms() == new.terms());
         let serials = Vec::from_iter(renewed.map(|old| old.serial));

@@ -5,17 +5,19 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use baton_keeper::log::{Finding, Limits, Repair, Setup};
 use baton_log::{Answer, Output};
 use baton_net::{AdminClient, clock};
 use baton_protocol::{Level, ShardId};
-use baton_shard::{Claim, needs_no_later_pages};
+use baton_shard::Claim;
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use futures::future::try_join_all;
 
+use super::salvaged_objects::objects_for;
 use crate::connections::keeper_links::{KeeperLinks, News};
 use crate::identity::FileSystem;
+use crate::identity::revocations::revoke_lost_credentials;
 use crate::stored::{self, Roster, Superblock, credentials};
 
 /// For how long the keepers may leave a repair waiting, with nothing else to do.
@@ -27,8 +29,8 @@ pub struct Repaired {
     pub records: u64,
 }
 
-/// Returns the logs that needed it.
-pub async fn repair_logs(url: &str) -> anyhow::Result<Vec<Repaired>> {
+/// Returns the logs that needed it, and how many credentials it has revoked because the store had lost them.
+pub async fn repair_logs(url: &str) -> anyhow::Result<(Vec<Repaired>, usize)> {
     let FileSystem { store, superblock, identity } = FileSystem::open(url).await?;
     let (store, Superblock { level, leases, .. }) = (&*store, superblock);
     anyhow::ensure!(level.has_keepers(), "this store is from before it had keepers, or has none");
@@ -45,34 +47,35 @@ pub async fn repair_logs(url: &str) -> anyhow::Result<Vec<Repaired>> {
             Log { shard, core: Repair::begin(setup, listed.collect(), &mut out), links, out };
         let refusal = || format!("the log of shard {shard} cannot be repaired, so none has been");
         let finding = log.settle(store).await.with_context(refusal)?;
-        if !log.core.records().iter().all(|(at, it)| needs_no_later_pages(shard, *at, it)) {
-            let why =
-                anyhow!("a directory has moved or a snapshot has changed since the store's time");
-            return Err(why.context(refusal()));
-        }
-        anyhow::Ok((log, finding))
+        let objects = objects_for(store, shard, &log.core.records(), level).await;
+        anyhow::Ok((log, finding, objects.with_context(refusal)?))
     };
     let mut repaired = Vec::new();
     // Keepers that know of the next shard show that the store is older than that one.
     let shards =
         (0..=roster.shards().count() as u16).filter(|it| *it < ShardId::LIMIT).map(ShardId);
     let examined = try_join_all(shards.map(examine)).await?;
+    let revoked = revoke_lost_credentials(store, &identity).await?;
     // It comes first, since a repair that is interrupted may find nothing left to do.
-    if examined.iter().any(|(_, finding)| matches!(finding, Finding::Ready { .. })) {
+    if examined.iter().any(|(_, finding, _)| matches!(finding, Finding::Ready { .. })) {
         Roster::reissue(store).await?;
     }
-    for (mut log, finding) in examined {
+    for (mut log, finding, objects) in examined {
         let (shard, Finding::Ready { records }) = (log.shard, finding) else { continue };
-        log.core.go_ahead(clock::tick());
         let unfinished =
             || format!("the repair of shard {shard} is unfinished; give this command again");
+        for (key, body) in objects {
+            let put = StoreOp::Put { key, body, when: Condition::Always };
+            stored::execute(store, put).await.with_context(unfinished)?;
+        }
+        log.core.go_ahead(clock::tick());
         let Finding::Repaired { term } = log.settle(store).await.with_context(unfinished)? else {
             bail!(unfinished())
         };
         raise_claim(store, shard, term).await.with_context(unfinished)?;
         repaired.push(Repaired { shard, records });
     }
-    Ok(repaired)
+    Ok((repaired, revoked))
 }
 
 struct Log {

@@ -4,4 +4,5 @@ pub mod adoption;
 pub mod formatting;
 pub mod keeper_orders;
 pub mod keeper_repair;
+mod salvaged_objects;
 pub mod upgrade;

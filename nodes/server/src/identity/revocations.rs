@@ -31,6 +31,9 @@ use crate::stored::{self, Roster, credentials};
 const REVIEW: Duration = Duration::from_secs(2);
 /// How long a command waits for keepers that are away.
 const CONFIRMING: Duration = Duration::from_secs(5);
+/// More credentials than an authority can hold.
+const LOST_MAX: u64 = 1 << 20;
+const ISSUED: &str = "issued";
 const REVOCATIONS: &str = "the revocations";
 const WENT_BACK: &str = "it is an older copy, which lacks revocations that the keepers know of. Put the \
     newest back, revoke the same credentials again or, to issue all credentials anew, run `baton adopt`";
@@ -40,6 +43,8 @@ struct Vouching {
     voucher: Voucher,
     /// Nothing waits for its verdict. It keeps the keepers ready to vouch for the logs of future shards.
     logs: Voucher,
+    /// Counts the credentials, so that a repair knows of those that the store has lost.
+    issued: Voucher,
     keepers: Vec<KeeperName>,
     is_vouched: bool,
 }
@@ -79,7 +84,8 @@ impl Vouching {
         let voucher = Voucher::new(identity.id, credentials::KEY, fastrand::u64(..), Vec::new());
         let links = KeeperLinks::new(identity.clone(), credential);
         let logs = Voucher::of_logs(identity.id, fastrand::u64(..), Vec::new());
-        Vouching { links, voucher, logs, keepers: Vec::new(), is_vouched: false }
+        let issued = Voucher::new(identity.id, ISSUED, fastrand::u64(..), Vec::new());
+        Vouching { links, voucher, logs, issued, keepers: Vec::new(), is_vouched: false }
     }
 
     async fn look(&mut self, store: &dyn Store) -> anyhow::Result<Finding> {
@@ -87,9 +93,10 @@ impl Vouching {
         let roster = Roster::read(store).await?;
         self.logs.looked(look, Stamp::of_count(roster.shards().count() as u64, 0));
         self.follow(&roster);
-        let look = self.voucher.begin_look();
+        let (look, at_issued) = (self.voucher.begin_look(), self.issued.begin_look());
         let (authority, version) = credentials::read_with_version(store).await?;
         self.voucher.looked(look, stamp_of(&authority.confirmed()));
+        self.issued.looked(at_issued, Stamp::of_count(authority.issued().len() as u64, 0));
         let verdict = self.await_verdict(clock::tick() + REVIEW).await;
         self.is_vouched = verdict == Verdict::Vouched;
         let may_confirm =
@@ -119,6 +126,7 @@ impl Vouching {
     fn set_keepers(&mut self, keepers: Vec<KeeperName>) {
         self.voucher.set_keepers(keepers.clone());
         self.logs.set_keepers(keepers.clone());
+        self.issued.set_keepers(keepers.clone());
         self.keepers = keepers;
     }
 
@@ -141,10 +149,20 @@ impl Vouching {
         Ok(objection)
     }
 
+    /// Looks, and waits a moment for what the keepers say to the count of credentials.
+    async fn count_credentials(&mut self, store: &dyn Store) -> anyhow::Result<Verdict> {
+        let until = clock::tick() + REVIEW;
+        self.look(store).await?;
+        while matches!(self.issued.verdict(), Verdict::Waiting(_)) && clock::tick() < until {
+            self.rest_until(clock::tick() + REVIEW / 100).await;
+        }
+        Ok(self.issued.verdict())
+    }
+
     /// Returns when to call it again.
     fn poll(&mut self, now: Tick, until: Tick) -> Tick {
         let mut due = until;
-        for voucher in [&mut self.voucher, &mut self.logs] {
+        for voucher in [&mut self.voucher, &mut self.logs, &mut self.issued] {
             due = voucher.poll(now).map_or(due, |its| its.min(due));
             voucher.take_messages().into_iter().for_each(|(to, it)| self.links.send(&to, it));
         }
@@ -168,10 +186,12 @@ impl Vouching {
         match tokio::time::timeout(until - clock::tick(), news).await {
             Ok(News::Heard(from, message)) => {
                 self.logs.heard(clock::tick(), &from, message.clone());
+                self.issued.heard(clock::tick(), &from, message.clone());
                 self.voucher.heard(clock::tick(), &from, message);
             }
             Ok(News::Unlinked(keeper)) => {
                 self.logs.link_broke(&keeper);
+                self.issued.link_broke(&keeper);
                 self.voucher.link_broke(&keeper);
             }
             Err(_) => {}
@@ -183,7 +203,7 @@ impl Vouching {
         while clock::tick() < until {
             let due = self.poll(clock::tick(), until);
             self.hear_until(due).await;
-            if self.voucher.wants_a_look() || self.logs.wants_a_look() {
+            if [&self.voucher, &self.logs, &self.issued].iter().any(|it| it.wants_a_look()) {
                 until = until.min(clock::tick() + REVIEW / 100);
             }
         }
@@ -269,6 +289,41 @@ pub(crate) async fn hand_over(
             return Ok(objection);
         }
     }
+}
+
+/// Has the keepers note how many credentials there are, if they answer. Otherwise the servers will, when they do.
+pub async fn note_credentials(url: &str) -> anyhow::Result<()> {
+    let FileSystem { store, identity, .. } = FileSystem::open(url).await?;
+    if Roster::read(&*store).await?.keepers.iter().any(|it| !it.address.is_empty()) {
+        let credential = credentials::read(&*store).await?.for_own_use("issue")?;
+        Vouching::new(&identity, credential).count_credentials(&*store).await?;
+    }
+    Ok(())
+}
+
+/// Revokes the credentials that the keepers have counted and the store has lost, and returns how many. They would
+/// work, and could neither be listed nor revoked.
+pub(crate) async fn revoke_lost_credentials(
+    store: &dyn Store,
+    identity: &Identity,
+) -> anyhow::Result<usize> {
+    let credential = credentials::read(store).await?.for_own_use("repair")?;
+    let (mut vouching, mut revoked) = (Vouching::new(identity, credential), 0);
+    let deadline = clock::tick() + 4 * CONFIRMING;
+    while clock::tick() < deadline {
+        match vouching.count_credentials(store).await? {
+            Verdict::Vouched => return Ok(revoked),
+            Verdict::LookAgain => {}
+            Verdict::WentBack => {
+                let count = vouching.issued.highest_count();
+                ensure!(count <= LOST_MAX, "a keeper counts {count} credentials");
+                revoked += credentials::update(store, |it| Ok(it.revoke_the_lost(count))).await?;
+            }
+            Verdict::Waiting(doubt) => bail!("{doubt}"),
+            Verdict::OtherFileSystem => bail!("the keepers keep another file system"),
+        }
+    }
+    bail!("the store's {} keeps changing; give this command again", credentials::KEY)
 }
 
 /// Revokes the credentials with this name or serial, and returns how many. With keepers, it succeeds only once

@@ -135,7 +135,12 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             say!("Replaced. No log needs the earlier {old}, so it may be stopped.");
         }
         Verb::Repair { store } => {
-            let repaired = repair_logs(&store.url()).await?;
+            let (repaired, revoked) = repair_logs(&store.url()).await?;
+            if revoked > 0 {
+                say!(
+                    "Revoked, since the store has lost them: {revoked} credentials. Issue them anew."
+                );
+            }
             for Repaired { shard, records } in &repaired {
                 say!("Shard {shard} has {records} more records.");
             }
