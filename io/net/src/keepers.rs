@@ -12,9 +12,11 @@ use baton_keeper::message::KeeperStatus as Contents;
 use baton_keeper::{FromKeeper, ToKeeper};
 use baton_protocol::message::MESSAGE_MAX;
 use baton_protocol::{Identity, ShardId};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::admin::{Reply, Request, Status};
 use crate::greeting::{self, About, Hello, Purpose, Welcome};
@@ -28,6 +30,11 @@ pub const KEEPER_MESSAGE_MAX: usize = 2 * MESSAGE_MAX;
 /// How long a keeper has to answer a survey that is only shown.
 pub const REPORT: Duration = Duration::from_secs(1);
 const SERVERS_ASKED: usize = 2;
+pub const NO_KEEPERS_YET: &str = "this file system admits no client until it has keepers; start them, \
+    and run `baton keepers add`";
+/// How long a server has to say that before another is asked too, and how long they all have.
+const HEDGE: Duration = Duration::from_millis(200);
+const ADMITTING: Duration = Duration::from_secs(5);
 
 /// A keeper as the roster has it. It is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +129,28 @@ pub struct Overview {
 }
 
 impl Dialer {
+    /// Fails if a server says that there are [no keepers yet](NO_KEEPERS_YET), which a client would wait out like an
+    /// outage. It asks for a link to a shard that hardly ever exists, so that it waits for none.
+    pub async fn check_admission(&self) -> Result<(), Error> {
+        let (mut servers, session) = (self.cluster().servers.clone(), self.new_session());
+        fastrand::shuffle(&mut servers);
+        let link =
+            Purpose::Link { shard: ShardId(ShardId::LIMIT - 1), session, name: String::new() };
+        let ask = async |(turn, server)| {
+            sleep(HEDGE * turn).await;
+            match self.call(server, link.clone()).await {
+                Err(Error::Refused(why)) if why == NO_KEEPERS_YET => Some(Err(Error::Refused(why))),
+                Err(Error::Io(_) | Error::Closed | Error::Silent) => None,
+                _ => Some(Ok(())),
+            }
+        };
+        let mut answers =
+            FuturesUnordered::from_iter((0..).zip(&servers).map(ask)).filter_map(ready);
+        let answer = timeout(ADMITTING, answers.next()).await;
+        self.end_session(session);
+        answer.ok().flatten().unwrap_or(Ok(()))
+    }
+
     /// The keepers, as the first of a few servers sees them, and the logs of all that are up.
     pub async fn keepers(&self, status: &Status) -> Overview {
         let up = status.servers.iter().filter(|it| it.up && it.level.has_keepers());

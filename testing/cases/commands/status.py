@@ -10,7 +10,7 @@ PROMISE = "N53"
 
 @case("--servers", "1", "--mounts", "0", "--keepers", "0", bug="W2180")
 def status_makes_up_a_level_if_no_listed_address_answers(c):
-    must(c, "format", store := c.dir + "/other")
+    must(c, "format", "--without-keepers", store := c.dir + "/other")
     start(c, "other", "server", store, "--name", "other", "--listen", at := address(), "--advertise", at.replace(".1:", ".2:"))
     assert wait_until(lambda: "DOWN" in command(c, "status", "--cluster", at)[1], 60)
     words, report = must(c, "status", "--cluster", at), json.loads(must(c, "status", "--cluster", at, "--json"))

@@ -83,7 +83,7 @@ def start_keeper(c, name, port, machine=None):
     """As the guide does. Returns what `baton keepers add` takes."""
     credential, address = f"{c.dir}/{name}.pem", f"127.0.0.1:{port}"
     must(c, "credential", "issue", c.dir, name, "--role", "keeper", "--output", credential)
-    start(c, name, "keeper", "--credential", credential, "--name", name, "--listen", address, "--dir", f"{c.dir}/keepers/{name}", "--machine", machine or name)
+    start(c, name, "keeper", "--credential", credential, "--name", name, "--listen", address, "--dir", f"{c.dir}/keepers/{name}", "--machine", machine or name, "--trial")
     assert wait_for(lambda: c.times_logged(name, "keeping"), 30), "a keeper did not start"
     return f"{name}={address}"
 

@@ -61,9 +61,9 @@ def server_advertises_what_nobody_can_dial(c):
 @case(*ALONE, bug="W208", promise="N61")
 def write_lease_of_a_month(c):
     for number, leases in enumerate(["--write-lease 1M", "--write-lease 30days", "--read-lease 1h --write-lease 2h"]):
-        if run(BATON, "format", f"{c.dir}/other-{number}", *leases.split()) == 0:
+        if run(BATON, "format", "--without-keepers", f"{c.dir}/other-{number}", *leases.split()) == 0:
             return f"format took {leases}, which cannot be changed"
-    assert run(BATON, "format", c.dir + "/other", "--write-lease", "1m") == 0
+    assert run(BATON, "format", "--without-keepers", c.dir + "/other", "--write-lease", "1m") == 0
 
 
 @case("--servers", "1", "--mounts", "1", bug="W208")

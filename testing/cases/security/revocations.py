@@ -12,7 +12,7 @@ def revocation_by_root_in_the_store_of_another_user(c):
     """The server runs as the package's unit does."""
     user, pem = ["setpriv", "--reuid", "65534", "--regid", "65534", "--clear-groups", shutil.copy(BATON, c.small)], c.small + "/farm.pem"
     os.chmod(os.path.dirname(c.dir), 0o755), os.makedirs(c.dir + "/mnt", exist_ok=True)
-    assert run(*user, "format", store := c.small + "/store") == 0
+    assert run(*user, "format", "--without-keepers", store := c.small + "/store") == 0
     assert run(*user, "credential", "issue", store, "farm", "--role", "read-write", "--output", pem) == 0
     server = subprocess.Popen([*user, "server", store, "--name", "a", "--listen", at := address(), "--tls=on"], stderr=subprocess.PIPE)
     assert any(b" serving shard=" in line for line in server.stderr)
@@ -32,7 +32,7 @@ def revocation_by_root_in_the_store_of_another_user(c):
 def revocation_that_a_server_may_not_read(c):
     """The bucket refuses `authority` to the server's key alone."""
     url, apply, pem = bucket(c), Bucket.apply, c.dir + "/farm.pem"
-    assert run(BATON, "format", url) == 0 and run(BATON, "credential", "issue", url, "farm", "--role", "read-write", "--output", pem) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0 and run(BATON, "credential", "issue", url, "farm", "--role", "read-write", "--output", pem) == 0
     put(c.dir + "/server.env", get(c.dir + "/s3.env").replace(b"KEY_ID=a", b"KEY_ID=server"))
     start(c, "s3", "server", url, "--name", "s3", "--listen", at := address(), "--keyless", "--tls=on", prefix=elsewhere(c.dir + "/server.env", c.dir + "/s3.env"))
     while b" serving shard=" not in get(c.dir + "/log/s3.log"):
@@ -49,7 +49,7 @@ def revocation_that_a_server_may_not_read(c):
 @case("--servers", "1", "--mounts", "0", bug="S35")
 def revocation_of_which_the_store_is_silent_to_one_server(c):
     url, apply, pem = bucket(c), Bucket.apply, c.dir + "/farm.pem"
-    assert run(BATON, "format", url) == 0 and run(BATON, "credential", "issue", url, "farm", "--role", "read-write", "--output", pem) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0 and run(BATON, "credential", "issue", url, "farm", "--role", "read-write", "--output", pem) == 0
     put(c.dir + "/server.env", get(c.dir + "/s3.env").replace(b"KEY_ID=a", b"KEY_ID=server"))
     at = {"deaf": address(), "other": address()}
     for name, keys in ("deaf", "/server.env"), ("other", "/s3.env"):

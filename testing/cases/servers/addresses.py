@@ -71,7 +71,7 @@ def two_servers_swap_addresses(c):
 
 @case(*ALONE, bug="H8", promise="N47")
 def path_in_a_mount_whose_servers_have_moved(c):
-    assert run(BATON, "format", other := c.dir + "/other") == 0
+    assert run(BATON, "format", "--without-keepers", other := c.dir + "/other") == 0
     stop(c, "server-0")
     if run(BATON, "where", c.a, "--cluster", serve(c, other, "other")) == 0:
         return "a path in a mount was looked up in another file system"

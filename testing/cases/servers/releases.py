@@ -45,7 +45,7 @@ class Impostor:
 
 
 def impostor(c):
-    assert run(BATON, "format", store := c.dir + "/other", "--write-lease", "5min") == 0
+    assert run(BATON, "format", "--without-keepers", store := c.dir + "/other", "--write-lease", "5min") == 0
     front = Impostor(address())
     start(c, "far", "server", store, "--name", "far", "--listen", front.behind, "--advertise", front.address)
     assert wait_for(lambda: b" serving shard=" in get(c.dir + "/log/far.log"), 60)

@@ -32,7 +32,7 @@ def let_swaps_create(is_full=lambda: False):
 
 
 def mounted(c, url):
-    assert run(BATON, "format", url, seconds=120) == 0
+    assert run(BATON, "format", "--without-keepers", url, seconds=120) == 0
     return mount(c, "node", serve(c, url, "s3"), "--direct")
 
 
@@ -74,13 +74,13 @@ def with_tls(c, settings):
 def format_of_a_store_whose_swap_creates(c):
     let_swaps_create()
     for url in halves(c):
-        if b"a swap created" not in subprocess.run([BATON, "format", url], capture_output=True, check=False).stderr:
+        if b"a swap created" not in subprocess.run([BATON, "format", "--without-keepers", url], capture_output=True, check=False).stderr:
             return f"format accepted {url}, where a late swap brings a deleted object back"
 
 
 @case(*NO_CLUSTER, bug="W206")
 def bucket_that_has_moved_to_a_server_whose_swap_creates(c):
-    assert all(run(BATON, "format", url, seconds=120) == 0 for url in halves(c))
+    assert all(run(BATON, "format", "--without-keepers", url, seconds=120) == 0 for url in halves(c))
     let_swaps_create()
     for url in halves(c):
         if "a swap created" not in (last_words_of_a_server(c, url) or ""):
@@ -89,7 +89,7 @@ def bucket_that_has_moved_to_a_server_whose_swap_creates(c):
 
 @case(*NO_CLUSTER, bug="W206")
 def swap_that_creates_on_a_server_that_is_full_at_the_start(c):
-    assert run(BATON, "format", url := bucket(c), seconds=120) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c), seconds=120) == 0
     is_full, log = [True], c.dir + "/log/s3.log"
     let_swaps_create(lambda: is_full[0])
     process = start(c, "s3", "server", url, "--name", "s3", "--listen", address())
@@ -129,7 +129,7 @@ def refusals_of_blocks_that_pass(c):
 
 @case(*NO_CLUSTER, bug="H202")
 def server_with_a_setting_that_no_retry_mends(c):
-    assert run(BATON, "format", url := bucket(c), seconds=120) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c), seconds=120) == 0
     sound = get(conf := c.dir + "/s3.env")
     for settings, cause in [(sound.replace(b"http:", b"https:"), "does not speak TLS"), (sound.replace(b"http://", b""), "must begin with"),
                             (sound + b"\nAWS_CONDITIONAL_PUT=disabled", "conditional put is disabled"), (sound + b"\nAWS_CA_BUNDLE=/no/such", "AWS_CA_BUNDLE")]:

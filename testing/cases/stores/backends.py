@@ -26,7 +26,7 @@ def df_after_a_pool_has_been_renamed(c):
         subprocess.check_call(["scripts/ceph-local", "up", ceph], **quiet)
         subprocess.check_call(["scripts/ceph-local", "pool", ceph, "film"], **quiet)
         subprocess.check_call(["scripts/ceph-local", "mgr", ceph], **quiet)
-        assert run(BATON, "format", "rados://film") == 0
+        assert run(BATON, "format", "--without-keepers", "rados://film") == 0
         os.makedirs(c.dir + "/mnt", exist_ok=True)
         node = mount(c, "node", serve(c, "rados://film", "first"))
         assert comes_to_show("film", 200 << 20) and run("ceph", "osd", "pool", "rename", "film", "feature") == 0
@@ -42,7 +42,7 @@ def folder_of_pages_is_as_large_as_ext4_allows(c):
     image, disk = c.small + "/image", c.small + "/disk"
     os.mkdir(disk), os.makedirs(c.dir + "/mnt", exist_ok=True)
     assert run("mkfs.ext4", "-q", image, "64M") == 0 and run("mount", "-o", "loop,max_dir_size_kb=128", image, disk) == 0
-    assert run(BATON, "format", store := disk + "/store") == 0
+    assert run(BATON, "format", "--without-keepers", store := disk + "/store") == 0
     put(disk + "/other", b"")
     for name in itertools.product(string.ascii_lowercase + string.digits, repeat=3):
         error_of(os.link, disk + "/other", f"{store}/dir/{''.join(name)}")

@@ -10,7 +10,7 @@ PROMISE = "D30"
 @case("--servers", "1", "--mounts", "0", bug="L20", promise="D59")
 def format_with_a_data_store_that_ignores_conditions(c):
     Bucket.ignores_conditions, data = True, bucket(c)
-    if run(BATON, "format", f"{c.dir}/first,data={data}") == 0 and run(BATON, "format", f"{c.dir}/second,data={data}") == 0:
+    if run(BATON, "format", "--without-keepers", f"{c.dir}/first,data={data}") == 0 and run(BATON, "format", "--without-keepers", f"{c.dir}/second,data={data}") == 0:
         return "format gave one data store to two file systems, each of which takes the other's blocks for garbage"
 
 
@@ -19,7 +19,7 @@ def late_writes_bring_a_removed_directory_back(c):
     """On S3, the first tries of a head's creation and of its first swap time out, and arrive after it has been deleted."""
     url, at, head, seen = bucket(c), address(), "/b/dir/i05", set()
     Bucket.is_late = staticmethod(lambda key, swap: key == head and bool(swap) not in seen and not seen.add(bool(swap)))
-    assert run(BATON, "format", url, "--write-lease", "4s") == 0
+    assert run(BATON, "format", "--without-keepers", url, "--write-lease", "4s") == 0
     server = ("server", url, "--name", "s3", "--listen", at)
     start(c, "s3", *server)
     time.sleep(2)
@@ -48,7 +48,7 @@ def late_writes_bring_a_removed_directory_back(c):
 def bucket_that_answers_409(c):
     """A bucket that is busy says "OperationAborted", here to the first try of each block that a server compacts."""
     url, apply, refused = bucket(c), Bucket.apply, set()
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
 
     def conflict(_, method, key, *rest):
         if method == "PUT" and key.startswith("/b/data/i") and ".0000000000000000." in key and key not in refused:
@@ -71,7 +71,7 @@ def bucket_that_answers_409(c):
 
 @case("--servers", "1", "--mounts", "0", bug="L56", promise="D59")
 def bucket_that_has_moved_to_a_server_that_ignores_conditions(c):
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     Bucket.ignores_conditions = True
     if serve(c, url, "s3"):
         return "it is served, although no fence can hold there"
@@ -82,7 +82,7 @@ def bucket_that_has_moved_to_a_server_that_ignores_conditions(c):
 def proxy_that_answers_404(c):
     """A load balancer before the bucket has lost its backends for a while."""
     url, at, apply = bucket(c), address(), Bucket.apply
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     start(c, "s3", "server", url, "--name", "s3", "--listen", at)
     time.sleep(2)
     put(mount(c, "writer", at) + "/frame", frame("p"))
@@ -96,7 +96,7 @@ def proxy_that_answers_404(c):
 def write_while_the_bucket_is_ahead(c, seconds, patience):
     """Its clock is 20 minutes ahead for so long, and it refuses what is signed with another time, as S3 does."""
     url, apply, until = bucket(c), Bucket.apply, [0]
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     node = mount(c, "node", serve(c, url, "s3"))
     put(node + "/before", frame("b"))
 
@@ -147,7 +147,7 @@ def use_up_a_quota_of_objects(c, url, quota, told):
         return apply(method, key, *rest)
 
     Bucket.apply = classmethod(with_a_quota)
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     node, made = mount(c, "node", serve(c, url, "s3")), 0
     while not (error := error_of(put, f"{node}/{made}", frame("x", 20_000))):
         made += 1
@@ -168,7 +168,7 @@ def files_use_up_a_quota_of_objects_that_the_bucket_does_not_show(c):
         return apply(method, key, *rest)
 
     Bucket.apply = classmethod(with_a_quota)
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     node, made = mount(c, "node", serve(c, url, "s3")), 0
     while not (error := error_of(put, f"{node}/{made}", frame("x", 20_000))):
         made += 1
@@ -189,7 +189,7 @@ def quota_that_is_switched_off_refuses_writes(c):
         return apply(method, key, *rest)
 
     Bucket.apply = classmethod(with_a_quota)
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     node, quota[0] = mount(c, "node", serve(c, url, "s3")), 1
     deadline = time.time() + 60
     while time.time() < deadline:
@@ -205,7 +205,7 @@ def operator_says_that_a_quota_is_switched_off(c):
     is_of_bucket = lambda method, key: method == "HEAD" and key.split("?")[0].rstrip("/") == "/b"
     Bucket.apply = classmethod(lambda _, method, key, *rest: (200, figures, b"") if is_of_bucket(method, key) else apply(method, key, *rest))
     put(c.dir + "/s3.env", get(c.dir + "/s3.env") + b"\nBATON_BUCKET_MAX_OBJECTS=none\nBATON_BUCKET_MAX_BYTES=none")
-    if run(BATON, "format", url) != 0:
+    if run(BATON, "format", "--without-keepers", url) != 0:
         return "the settings were refused"
     if error := error_of(put, mount(c, "node", serve(c, url, "s3")) + "/frame", frame("x", 20_000)):
         return f"a write that the bucket would take gave {error}"
@@ -214,7 +214,7 @@ def operator_says_that_a_quota_is_switched_off(c):
 @case("--servers", "1", "--mounts", "0", bug="H116", promise="D17")
 def read_that_takes_longer_than_the_store_may_be_silent(c):
     url = bucket(c)
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     server, texture = serve(c, url, "s3"), frame("t", 20_000)
     put(path := mount(c, "writer", server) + "/texture", texture)
     with open(path, "r+b") as file:

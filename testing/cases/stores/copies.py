@@ -160,7 +160,7 @@ def half_a_copy_after_a_change_of_disks(c):
 def adopt_that_is_killed_at_each_of_its_writes(c):
     """The metadata is restored from a copy, and the data store is a bucket."""
     data, apply = bucket(c), Bucket.apply
-    assert run(BATON, "format", url := f"{data.replace('//b', '//b/meta')},data={data}", "--read-lease", "1s") == 0
+    assert run(BATON, "format", "--without-keepers", url := f"{data.replace('//b', '//b/meta')},data={data}", "--read-lease", "1s") == 0
     put(mount(c, "node", serve(c, url, "s3")) + "/frame", frame("p"))
     stop(c, "mount-node")
     stop(c, "s3")

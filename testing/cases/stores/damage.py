@@ -97,7 +97,7 @@ def read_what_the_disk_has_lost(c, pattern, read):
     image, disk = c.small + "/image", c.small + "/disk"
     store, attach = disk + "/store", ["mount", "-o", "loop,errors=continue", image, disk]
     os.mkdir(disk), os.makedirs(c.dir + "/mnt", exist_ok=True)
-    assert run("mkfs.ext4", "-q", image, "64M") == 0 and run(*attach) == 0 and run(BATON, "format", store) == 0
+    assert run("mkfs.ext4", "-q", image, "64M") == 0 and run(*attach) == 0 and run(BATON, "format", "--without-keepers", store) == 0
     node = mount(c, "writer", serve(c, store, "first"))
     os.mkdir(node + "/d"), put(node + "/d/needle", b"needle" * 50_000), put(node + "/other", b"x")
     victims = lambda: [it for it in glob.glob(store + pattern) if b"needle" in (within(5, get, it) or b"")]
@@ -126,7 +126,7 @@ def start_with_an_unreadable_object(c, name, is_inode_sound=False):
     image, disk = c.small + "/image", c.small + "/disk"
     store, attach = disk + "/store", ["mount", "-o", "loop,errors=continue", image, disk]
     os.mkdir(disk), os.makedirs(c.dir + "/mnt", exist_ok=True)
-    assert run("mkfs.ext4", "-q", image, "64M") == 0 and run(*attach) == 0 and run(BATON, "format", store, "--read-lease", "500ms") == 0
+    assert run("mkfs.ext4", "-q", image, "64M") == 0 and run(*attach) == 0 and run(BATON, "format", "--without-keepers", store, "--read-lease", "500ms") == 0
     put(mount(c, "writer", serve(c, store, "first")) + "/f", b"x")
     stop(c, "mount-writer"), stop(c, "first")
     if not os.path.exists(f"{store}/{name}"):

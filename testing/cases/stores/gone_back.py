@@ -11,7 +11,7 @@ SERVES, WAITS, REFUSES = b" serving shard=0", b"waiting for another server", b"h
 
 def formatted(c):
     os.makedirs(c.dir + "/mnt", exist_ok=True)
-    assert run(BATON, "format", store := c.dir + "/film", "--read-lease", "1s") == 0
+    assert run(BATON, "format", "--without-keepers", store := c.dir + "/film", "--read-lease", "1s") == 0
     return store
 
 
@@ -73,7 +73,7 @@ def server_with_an_empty_disk_waits_for_one_with_a_note(c):
 
 @case(*NO_CLUSTER, small="64M", bug="L5", promise="B15")
 def server_with_an_empty_disk_joins_on_a_full_store(c):
-    assert run(BATON, "format", store := c.small + "/film", "--read-lease", "1s") == 0
+    assert run(BATON, "format", "--without-keepers", store := c.small + "/film", "--read-lease", "1s") == 0
     machine(c, "first", store=store), first_of(c, "first", SERVES)
     at = machine(c, "second", store=store)
     assert first_of(c, "second", b" serving shard=1")
@@ -117,7 +117,7 @@ def new_machine_is_first_on_a_copy_in_its_originals_place(c):
 @case(*NO_CLUSTER, bug="L710")
 def idle_store_goes_back_under_its_server(c):
     """Only heartbeats are lost, but no successor gets past the gap."""
-    assert run(BATON, "format", url := bucket(c), "--read-lease", "1s", seconds=120) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c), "--read-lease", "1s", seconds=120) == 0
     at = machine(c, "first", store=url)
     assert first_of(c, "first", SERVES)
     put((node := mount(c, "node", at)) + "/older", b"synced"), await_records(url, 16)

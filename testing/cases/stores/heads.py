@@ -138,7 +138,7 @@ def checkpoint_that_rados_refuses(c):
 def checkpoint_from_a_slow_store(c):
     """The store is well, but sends 1.5 MB/s on each connection, so that the checkpoint takes 14 s."""
     url, at = bucket(c), address()
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     start(c, "s3", *(server := ("server", url, "--name", "s3", "--listen", at)))
     time.sleep(2)
     node, deadline = mount(c, "node", at), time.time() + 60

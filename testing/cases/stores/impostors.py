@@ -10,7 +10,7 @@ PAGE = 200, {"ETag": '"5f3a-c"', "Last-Modified": "Fri, 01 Jan 2021 00:00:00 GMT
 
 
 def formatted(c):
-    assert run(BATON, "format", url := bucket(c), seconds=120) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c), seconds=120) == 0
     return url
 
 

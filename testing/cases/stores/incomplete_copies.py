@@ -100,7 +100,7 @@ def pool_that_was_copied_by_cppool(c):
         subprocess.check_call(["scripts/ceph-local", "up", ceph], **quiet)
         for pool in ("meta", "copied", "imported"):
             subprocess.check_call(["scripts/ceph-local", "pool", ceph, pool], **quiet)
-        assert run(BATON, "format", url("meta"), "--read-lease", "1s") == 0
+        assert run(BATON, "format", "--without-keepers", url("meta"), "--read-lease", "1s") == 0
         os.makedirs(c.dir + "/mnt", exist_ok=True)
         fill(mount(c, "node", serve(c, url("meta"), "first")))
         stop(c, "mount-node"), stop(c, "first")

@@ -27,7 +27,7 @@ def gc_on_a_machine_that_sees_another_store(c):
 
 @case(*APART, small="1G", bug="L4")
 def mount_on_a_machine_that_sees_another_store(c):
-    assert c.baton("format", f"{c.small}/other-metadata,data={c.small}/other-data") == 0
+    assert c.baton("format", "--without-keepers", f"{c.small}/other-metadata,data={c.small}/other-data") == 0
     os.mkdir(inner := c.dir + "/inner")
     put(c.dir + "/frame", frame := os.urandom(9 << 20))
     script = f"""mount --bind {c.small}/other-data {c.small}/data
@@ -55,7 +55,7 @@ def gc_of_another_file_system(c):
         os.mkdir(f"{c.dir}/{folder}")
     url, at = f"{c.dir}/meta,data={c.dir}/data", address()
     staging = elsewhere(c.dir + "/staging-meta", c.dir + "/meta", c.dir + "/staging-data", c.dir + "/data")
-    assert run(*staging, BATON, "format", url) == 0
+    assert run(*staging, BATON, "format", "--without-keepers", url) == 0
     start(c, "staging", "server", url, "--name", "staging", "--listen", at, prefix=staging)
     time.sleep(3)
     status = run(BATON, "gc", "--cluster", at)
@@ -66,7 +66,7 @@ def gc_of_another_file_system(c):
 @case(*SHORT_LEASE, *SPLIT, bug="L4")
 def mount_that_finds_another_store(c):
     """On one render node the data store's URL leads to the store of another file system, as with an old ceph.conf."""
-    assert run(BATON, "format", f"{c.dir}/other-meta,data={c.dir}/other-data") == 0
+    assert run(BATON, "format", "--without-keepers", f"{c.dir}/other-meta,data={c.dir}/other-data") == 0
     node = mount(c, "node", ",".join(servers(c)), prefix=elsewhere(c.dir + "/other-data", c.dir + "/data"))
     if node and within(30, put, node + "/frame", frame("n")) is None:
         if (left := within(20, get, c.b + "/frame")) != frame("n"):
@@ -77,7 +77,7 @@ def mount_that_finds_another_store(c):
 def gc_of_a_bucket_of_the_same_name(c):
     """On the operator's machine the URL leads to a copy at another endpoint, which nobody has adopted."""
     url, at = bucket(c), address()
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     start(c, "s3", "server", url, "--name", "s3", "--listen", at)
     time.sleep(2)
     put((node := mount(c, "node", at)) + "/frame", frame("p"))
@@ -95,7 +95,7 @@ def gc_of_a_bucket_of_the_same_name(c):
 @case("--servers", "1", "--mounts", "0", "--store", "{dir}/trial", bug="H96", promise="N58")
 def up_of_an_old_directory_that_finds_another_file_system(c):
     """Its URL leads to production, as with another CEPH_CONF."""
-    assert c.baton("down", c.dir) == 0 and run(BATON, "format", production := c.dir + "/production") == 0
+    assert c.baton("down", c.dir) == 0 and run(BATON, "format", "--without-keepers", production := c.dir + "/production") == 0
     assert serve(c, production, "first")
     run(*elsewhere(production, c.dir + "/trial"), BATON, "up", c.dir, seconds=10)
     if b"server-0" in get(production + "/roster+"):
@@ -109,7 +109,7 @@ def store_whose_disk_gets_another_number(c):
     os.makedirs(c.dir + "/mnt", exist_ok=True)
     os.mkdir(disk := c.dir + "/disk")
     assert run("truncate", "-s", "320M", image := c.dir + "/image") == 0 and run("mkfs.xfs", image) == 0
-    assert run("mount", "-o", "loop", image, disk) == 0 and run(BATON, "format", url := disk + "/store") == 0
+    assert run("mount", "-o", "loop", image, disk) == 0 and run(BATON, "format", "--without-keepers", url := disk + "/store") == 0
     put((node := mount(c, "node", at := serve(c, url, "xfs"), "--keyless")) + "/frame", frame("p"))
     stop(c, "xfs")
     number = os.stat(disk).st_dev
@@ -126,7 +126,7 @@ def store_and_its_image(c):
     for folder in ("mnt", "disk", "clone"):
         os.makedirs(f"{c.dir}/{folder}", exist_ok=True)
     assert run("truncate", "-s", "320M", image := c.dir + "/image") == 0 and run("mkfs.xfs", image) == 0
-    assert run("mount", "-o", "loop", image, disk := c.dir + "/disk") == 0 and run(BATON, "format", url := disk + "/store") == 0
+    assert run("mount", "-o", "loop", image, disk := c.dir + "/disk") == 0 and run(BATON, "format", "--without-keepers", url := disk + "/store") == 0
     assert run("umount", disk) == 0 and run("cp", image, image + "-clone") == 0
     assert run("mount", "-o", "loop", image, disk) == 0 and run("mount", "-o", "loop,nouuid", image + "-clone", c.dir + "/clone") == 0
     return url, elsewhere(c.dir + "/clone", disk)
@@ -227,7 +227,7 @@ def server_that_finds_a_full_bucket_of_the_same_name(c):
 
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def mount_that_finds_an_image_while_its_server_is_slow_to_look(c):
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     at, Copy, apply, is_slow = serve(c, url, "s3"), copy_bucket(c), Bucket.apply, [True]
     Copy.apply = classmethod(apply.__func__)
     Bucket.apply = classmethod(lambda _, method, key, *rest: (503, {}, b"") if is_slow[0] and key.startswith("/b/data/probe.") and key[-1] != "." else apply(method, key, *rest))
@@ -253,7 +253,7 @@ def server_that_finds_an_image_of_the_stores_disk(c):
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def server_whose_usual_endpoint_leads_to_a_copy(c):
     """As `localhost` does on another machine."""
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     copied = dict(Bucket.objects)
     assert (at := serve(c, url, "s3"))
     put(mount(c, "node", at, "--keyless") + "/frame", frame("p"))
@@ -268,7 +268,7 @@ def store_in_the_image_of_a_container(c):
     """An overlay makes a folder anew when something is first written into it."""
     for folder in ("mnt", "upper", "work", "root"):
         os.makedirs(f"{c.dir}/{folder}", exist_ok=True)
-    assert run(BATON, "format", c.dir + "/image/store") == 0
+    assert run(BATON, "format", "--without-keepers", c.dir + "/image/store") == 0
     assert run("mount", "-t", "overlay", "-o", f"lowerdir={c.dir}/image,upperdir={c.dir}/upper,workdir={c.dir}/work", "none", c.dir + "/root") == 0
     start(c, "container", "server", c.dir + "/root/store", "--name", "container", "--listen", at := address())
     time.sleep(3)
@@ -297,7 +297,7 @@ def store_by_other_paths(c):
 @case("--servers", "1", "--mounts", "0", bug="L4")
 def mount_that_finds_a_bucket_of_the_same_name(c):
     """On a render node the URL leads to a copy at another endpoint, which nobody has adopted."""
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     copy_bucket(c)
     reader = mount(c, "reader", at := serve(c, url, "s3"), "--direct")
     node = mount(c, "node", at, "--direct", prefix=elsewhere(c.dir + "/copy.env", c.dir + "/s3.env"))
@@ -309,7 +309,7 @@ def mount_that_finds_a_bucket_of_the_same_name(c):
 
 def copy_that_is_full(c):
     """Returns the URL, the server's address, what runs a command where the URL leads to the copy, and what makes room there."""
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     at, Copy, has_room = serve(c, url, "s3"), copy_bucket(c), threading.Event()
     apply, full = Copy.apply, (403, {}, b"<Error><Code>QuotaExceeded</Code></Error>")
     Copy.apply = classmethod(lambda _, method, *rest: full if method == "PUT" and not has_room.is_set() else apply(method, *rest))
@@ -342,7 +342,7 @@ def gateway_that_finds_a_full_bucket_of_the_same_name(c):
 
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def gateway_that_finds_a_bucket_of_the_same_name(c):
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     at = serve(c, url, "s3")
     copy_bucket(c)
     gateway = start(c, "gateway", "gateway", url, "--name", "astray", "--listen", address(), prefix=elsewhere(c.dir + "/copy.env", c.dir + "/s3.env"))
@@ -356,7 +356,7 @@ def gateway_that_finds_a_bucket_of_the_same_name(c):
 
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def server_that_finds_a_bucket_of_the_same_name(c):
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     first, second = serve(c, url, "first"), serve(c, url, "second")
     os.mkdir((node := mount(c, "node", first)) + "/shot")
     assert run(BATON, "move", "/shot", "--to", "second", "--cluster", first) == 0
@@ -386,7 +386,7 @@ def join(c, url, name, conf):
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def first_server_that_finds_a_bucket_of_the_same_name(c):
     """No other server runs. Only the metadata is in the bucket, which has two endpoints of its own."""
-    assert run(BATON, "format", url := f"{bucket(c)},data={c.dir}/blocks", "--read-lease", "1s") == 0
+    assert run(BATON, "format", "--without-keepers", url := f"{bucket(c)},data={c.dir}/blocks", "--read-lease", "1s") == 0
     background((other := http.server.ThreadingHTTPServer(("127.0.0.1", 0), Bucket)).serve_forever)
     put(c.dir + "/other.env", get(c.dir + "/s3.env").rsplit(b":", 1)[0] + b":%d" % other.server_port)
     assert serve(c, url, "first")
@@ -409,7 +409,7 @@ def first_server_that_finds_a_bucket_of_the_same_name(c):
 @case("--servers", "1", "--mounts", "0", bug="L5")
 def server_with_a_copy_that_starts_beside_a_frozen_one(c):
     """Its copy lists no endpoints, so only the other server can tell."""
-    assert run(BATON, "format", url := bucket(c)) == 0
+    assert run(BATON, "format", "--without-keepers", url := bucket(c)) == 0
     assert serve(c, url, "first")
     copy_bucket(c).objects.pop("/b/endpoints", None)
     c.signal("first", signal.SIGSTOP)

@@ -157,7 +157,7 @@ def revoked_credential_after_a_restore(c):
 def adopt_of_the_original_with_blocks_from_before_its_first_start(c):
     """That copy has no anchors."""
     url = lambda data: f"{c.dir}/meta,data={c.dir}/{data}"
-    assert run(BATON, "format", url("data"), "--read-lease", "500ms") == 0
+    assert run(BATON, "format", "--without-keepers", url("data"), "--read-lease", "500ms") == 0
     copy(c.dir + "/data", c.dir + "/stale"), os.makedirs(c.dir + "/mnt", exist_ok=True)
     put(mount(c, "node", serve(c, url("data"), "first")) + "/frame", frame("p"))
     stop(c, "mount-node"), stop(c, "first")
@@ -170,7 +170,7 @@ def adopt_of_the_original_with_blocks_from_before_its_first_start(c):
 @case("--servers", "1", "--mounts", "0", bug="L90", promise="N69")
 def adopt_of_the_original_with_an_old_bucket_of_the_same_name(c):
     """Only the blocks are in the bucket."""
-    assert run(BATON, "format", url := f"{c.dir}/meta,data={bucket(c)}", "--read-lease", "500ms") == 0
+    assert run(BATON, "format", "--without-keepers", url := f"{c.dir}/meta,data={bucket(c)}", "--read-lease", "500ms") == 0
     put(mount(c, "early", serve(c, url, "first")) + "/older", frame("o"))
     stop(c, "mount-early"), stop(c, "first")
     anchor, older = "/b/data/anchor.0", copy_bucket(c).objects

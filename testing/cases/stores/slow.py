@@ -259,7 +259,7 @@ def block_on_a_very_thin_link(c):
 @case("--servers", "1", "--mounts", "0", bug="H115", promise="D75")
 def server_and_mount_start_before_the_store(c):
     url, apply, at = bucket(c), Bucket.apply, address()
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     Bucket.apply = classmethod(lambda *_: (503, {}, b""))
     start(c, "s3", "server", url, "--name", "s3", "--listen", at, "--keyless")
     while b"waiting for the store" not in get(c.dir + "/log/s3.log"):
@@ -282,7 +282,7 @@ def server_and_mount_start_before_the_store(c):
 def server_that_is_starting_keeps_no_caller_waiting(c):
     """After a power cut each server calls the others. This one is held while it puts the probe that they are to look for."""
     url, at, answer, is_asking = bucket(c), address(), Bucket.do_PUT, threading.Event()
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     first = start(c, "first", "server", url, "--name", "first", "--listen", address(), "--keyless")
     while b"joined the cluster" not in get(c.dir + "/log/first.log"):
         assert first.poll() is None
@@ -305,7 +305,7 @@ def server_that_is_starting_keeps_no_caller_waiting(c):
 @case("--servers", "1", "--mounts", "0", bug="H115", promise="D75")
 def mount_that_starts_while_its_server_tries_the_conditions(c):
     url, at, answer, is_trying, may_go_on = bucket(c), address(), Bucket.do_GET, threading.Event(), threading.Event()
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     Bucket.do_GET = lambda it: ("/b/probe/" in it.path and (is_trying.set(), may_go_on.wait()), answer(it))
     start(c, "s3", "server", url, "--name", "s3", "--listen", at, "--keyless")
     assert is_trying.wait(20)
@@ -325,7 +325,7 @@ def mount_that_starts_while_its_server_tries_the_conditions(c):
 @case("--servers", "1", "--mounts", "0", bug="H115", promise="D75")
 def mount_from_fstab_starts_before_its_server(c):
     url, at, node = c.dir + "/other", address(), c.dir + "/mnt/node"
-    assert run(BATON, "format", url) == 0
+    assert run(BATON, "format", "--without-keepers", url) == 0
     os.makedirs(node)
     assert run(BATON, "mount", at, node, "-o", "wait=0s,_netdev") == 1
     process = start(c, "mount-node", "mount", at, node, "-o", "_netdev", prefix=["env", "BATON_WAIT=0s"])

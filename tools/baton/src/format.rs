@@ -9,6 +9,12 @@ pub struct Args {
     /// /a/directory, rados://POOL (honours CEPH_CONF) or s3://BUCKET/PREFIX. With
     /// METADATA,data=DATA, file data goes to a second store, the only one that clients need keys to
     url: String,
+    // Spares a trial three processes, so there is no gain to measure. It is off because every change then waits for the
+    // store, and an older copy of the store may be served. Give it only where that is acceptable. See
+    // journal/no-clients-before-keepers.md.
+    /// Admit clients although it has no keepers. Changes are then slower, and an older copy of the store may be served
+    #[arg(long)]
+    without_keepers: bool,
     #[command(flatten)]
     leases: LeaseArgs,
     #[command(flatten)]
@@ -41,10 +47,15 @@ impl LeaseArgs {
     }
 }
 
-pub async fn run(Args { url, leases, .. }: Args) -> anyhow::Result<()> {
-    baton_server::format(&url, leases.or(Leases::default())).await?;
-    say!("Formatted. Next, start three keepers, as `baton keeper --help` says, and:");
-    say!("  baton keepers add {url} NAME=HOST:PORT NAME=HOST:PORT NAME=HOST:PORT");
+pub async fn run(Args { url, without_keepers, leases, .. }: Args) -> anyhow::Result<()> {
+    baton_server::format(&url, leases.or(Leases::default()), !without_keepers).await?;
+    if without_keepers {
+        say!("Formatted, without keepers. Next:");
+    } else {
+        say!("Formatted. It admits no client until it has keepers.");
+        say!("Next, start five, or at least three, as `baton keeper --help` says, and:");
+        say!("  baton keepers add {url} NAME=HOST:PORT NAME=HOST:PORT NAME=HOST:PORT...");
+    }
     say!("  baton server {url} --name NAME --listen HOST:PORT");
     say!("Clients off loopback need: baton credential issue {url} NAME --role root-squashed");
     if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {

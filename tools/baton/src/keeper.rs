@@ -31,6 +31,12 @@ pub struct Args {
     /// Keepers that can fail together must have the same [default: this machine's host name]
     #[arg(long, value_name = "NAME", value_parser = crate::input::keeper)]
     machine: Option<String>,
+    // Lets `baton up` and tests run in any directory, so there is no gain to measure. It is off because a restart of
+    // the machines then loses answered changes. Give it only if nothing that matters is kept. See
+    // journal/bugs/L4344-keeper-in-memory.md.
+    /// Nothing that matters is kept, so --dir may be in memory
+    #[arg(long)]
+    trial: bool,
     #[command(flatten)]
     pub watching: Watching,
 }
@@ -38,13 +44,14 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     // A keeper with a dead thread would still accept callers, and nothing would restart it.
     crate::server::abort_at_a_panic();
-    let Args { credential, name, listen, dir, size, machine, watching } = args;
+    let Args { credential, name, listen, dir, size, machine, trial, watching } = args;
     let endpoint = Endpoint::bind(&watching).await?;
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let keeper = KeeperProcess::start(KeeperOptions {
         name,
         listen,
         dir,
+        is_trial: trial,
         ring_bytes: size.as_u64(),
         machine: machine.unwrap_or_else(host_name),
         credential: Credential::read(&credential)?,

@@ -203,7 +203,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
     let store =
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
-        let id = baton_server::format(&url, leases.or(Leases::default())).await?.id;
+        let id = baton_server::format(&url, leases.or(Leases::default()), true).await?.id;
         local.put_keepers_disks_aside(id)?;
     }
     let file_system = FileSystem::open(&url).await?;
@@ -236,6 +236,7 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
          machine's CEPH_CONF, AWS_ENDPOINT or disks, or choose another DIR",
         local.dir.display()
     );
+    let is_growing = ours.iter().any(|(our, _)| earlier.iter().all(|it| our.name != it.name));
     let has_others = earlier.iter().any(|it| ours.iter().all(|(our, _)| our.name != it.name));
     earlier.retain(|it| {
         is_new || ours.iter().any(|(our, address)| our.name == it.name && **address != it.address)
@@ -272,11 +273,27 @@ async fn prepare_store(local: &mut Local, args: &Args, is_new: bool) -> anyhow::
             .await?;
         }
     }
+    if baton_server::lacks_needed_keepers(&*store).await? {
+        match args.keepers {
+            Some(0) => baton_server::set_need_of_keepers(&*store, false).await?,
+            _ => local.want_keepers(KEEPERS)?,
+        }
+    }
     // A file system that has been served keeps its level, since nothing undoes a rise.
     if is_unserved && args.keepers != Some(0) {
         // Before any server has joined, so that the logs have keepers from their first record on.
         local.want_keepers(KEEPERS)?;
         local.start_first_keepers().await?;
+    }
+    let servers = local.servers();
+    let names = Vec::from_iter(servers.iter().map(|it| it.name.as_str()));
+    if !is_new && !is_unserved && is_growing {
+        local.save()?;
+        // Those that fail are reported later.
+        let _ = local.start_keepers().await?;
+        let credential = authority.for_own_use("up")?;
+        let may_join = baton_server::may_join(&*store, &identity, &credential, &names).await?;
+        ensure!(may_join, "most keepers do not answer, and without them no new server joins");
     }
     // All at once and in order, so that server-0 has shard 0 and owns everything at first.
     let enrol = |roster: &mut Roster| {

@@ -9,6 +9,7 @@ use baton_protocol::{Leases, Level};
 use baton_store::{Condition, StoreError};
 
 use crate::identity::ownership;
+use crate::stored::need_of_keepers::set_need_of_keepers;
 use crate::stored::superblock::{KEY, Superblock, refuse_if_used};
 use crate::stored::{self, Roster, credentials};
 
@@ -16,7 +17,8 @@ use crate::stored::{self, Roster, credentials};
 const READ_LEASE_MIN: Duration = Duration::from_millis(200);
 
 /// The superblock is written last, so a format that is interrupted can simply be run again.
-pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
+/// If it `needs_keepers`, it admits no client until it has them.
+pub async fn format(url: &str, leases: Leases, needs_keepers: bool) -> anyhow::Result<Superblock> {
     ensure!(leases.read >= READ_LEASE_MIN, "choose a --read-lease of at least {READ_LEASE_MIN:?}");
     ensure!(leases.write >= 2 * leases.read, "choose a --write-lease of at least two read leases");
     baton_store::create(url).await?;
@@ -48,6 +50,7 @@ pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
         superblock.id = credentials::read(&*store).await?.cluster();
         ownership::found(&*store, &superblock, url).await?;
         unless_lost(Roster::found(&*store).await)?;
+        set_need_of_keepers(&*store, needs_keepers).await?;
         for write in baton_shard::format(clock::wall()) {
             unless_lost(stored::execute(&*store, write).await.map(drop))?;
         }

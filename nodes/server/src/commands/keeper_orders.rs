@@ -13,8 +13,8 @@ use baton_protocol::{Level, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::upgrade;
-use crate::identity::FileSystem;
 use crate::identity::revocations::hand_over;
+use crate::identity::{FileSystem, ownership};
 use crate::stored::{Roster, Superblock, credentials, logs};
 
 /// A keeper that has only just started, on a busy machine, may take seconds to answer.
@@ -87,8 +87,9 @@ impl KeeperOrders {
         let names = BTreeSet::from_iter(named.iter().map(|it| &it.name));
         ensure!(names.len() == named.len(), "a keeper is named twice");
         let is_first = self.awaits_first_keepers().await?;
-        // Their disks may be of the original, or of an earlier adoption of the same copy.
-        let may_wipe = is_first && !superblock.earlier.is_empty();
+        // Their disks may be of the original, or of an earlier adoption that has had the same blocks.
+        let owner = ownership::find(&**store).await?.map(|it| it.earlier).unwrap_or_default();
+        let may_wipe = |id| is_first && (superblock.earlier.contains(&id) || owner.contains(&id));
         let (mut reports, mut added) = (self.survey_at(named).await, Vec::new());
         let deadline = clock::tick() + STARTING;
         while reports.iter().any(|it| it.status.is_none()) && clock::tick() < deadline {
@@ -99,7 +100,7 @@ impl KeeperOrders {
             let KeeperStatus { machine, contents, .. } = status_of(report)?;
             let name = &report.keeper.name;
             ensure!(
-                may_wipe || contents.file_system.is_none_or(|id| id == identity.id),
+                contents.file_system.is_none_or(|id| id == identity.id || may_wipe(id)),
                 "the disk of {name} belongs to another file system; give it an empty directory"
             );
             added.push(Keeper { machine: machine.clone(), ..report.keeper.clone() });

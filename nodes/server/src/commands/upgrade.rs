@@ -114,7 +114,7 @@ mod tests {
 
     async fn store_of_level_12(dir: &tempfile::TempDir) -> Arc<dyn Store> {
         let url = dir.path().to_str().unwrap();
-        let superblock = crate::format(url, Leases::default()).await.unwrap();
+        let superblock = crate::format(url, Leases::default(), false).await.unwrap();
         let store = baton_store::open(url).await.unwrap();
         let old = Superblock { level: Level::FIRST, ..superblock };
         stored::put(&*store, superblock::KEY, &old, Condition::Always).await.unwrap();

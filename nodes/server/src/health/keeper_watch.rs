@@ -24,8 +24,12 @@ const FILE_SYSTEM: &str = "the file system";
 
 pub fn start(hosting: &Arc<Hosting>) {
     if !hosting.node.level().has_keepers() {
-        let detail =
-            "every change waits for the store, and an older copy of the store may be served";
+        let detail = match hosting.node.has_awaited_keepers {
+            true => "it admits no client until it has keepers",
+            false => {
+                "every change waits for the store, and an older copy of the store may be served"
+            }
+        };
         hosting.node.problems.raise(Kind::NoKeepers, FILE_SYSTEM, detail);
     }
     tokio::spawn(watch_logs(hosting.clone()));

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use tokio::net::TcpListener;
 
 use super::high_water::{self, Evidence, HighWater, UNVOUCHED};
-use super::{Compared, FileSystem, Guarded, Reporting, revocations};
+use super::{Compared, FileSystem, Guarded, Reporting, newcomers, revocations};
 use crate::process::reachable;
 use crate::stored::credentials::{self, Security};
 use crate::stored::{Roster, Superblock, wait_for_store};
@@ -119,9 +119,19 @@ pub async fn establish(candidate: Candidate<'_>) -> anyhow::Result<Established> 
     let permit_key = wait_for_store(|| credentials::read(&*store), say).await?.permit_key();
     let cluster = Cluster { data_url, keyless, ..Cluster::of(identity, superblock.leases) };
     let dialer = Dialer::knowing(cluster, &[], credential);
+    let check = async {
+        let compared =
+            check_with_others(&candidate, &address, &store, &dialer, &high_water).await?;
+        let (cluster, names) = (dialer.cluster(), [name]);
+        let may_join = || newcomers::may_join(&*store, &cluster.identity, &admission.own, &names);
+        while !wait_for_store(may_join, say).await? {
+            say("waiting for most keepers, without which no new server joins");
+        }
+        anyhow::Ok(compared)
+    };
     // The others may be starting too, as after a power cut, and must not wait for our answer meanwhile.
     let compared = tokio::select! {
-        compared = check_with_others(&candidate, &address, &store, &dialer, &high_water) => Arc::new(compared?),
+        compared = check => Arc::new(compared?),
         why = guarded.disowned() => return Err(why),
         never = baton_net::waiting::say_so(&listener) => match never {},
     };

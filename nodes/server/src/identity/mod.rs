@@ -10,11 +10,13 @@
 //! | [`guard`] | A store that is adopted or upgraded while the process runs |
 //! | [`revocations`] | A list of revoked credentials that has gone back |
 //! | [`namesakes`] | A copy at its original's site, which only the other servers can tell |
+//! | [`newcomers`] | A store that has gone back, before a new server adds a shard to it |
 
 mod establish;
 pub mod guard;
 pub mod high_water;
 pub mod namesakes;
+pub mod newcomers;
 pub mod ownership;
 mod reporting;
 pub mod revocations;

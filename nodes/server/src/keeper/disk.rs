@@ -12,10 +12,12 @@ use baton_keeper::keeper::Write;
 use baton_keeper::keeper::ring::RING_BYTES_MAX;
 use baton_keeper::message::{DiskId, Life};
 use baton_net::clock;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatfs};
 
 const RING: &str = "ring";
 const DRAFT: &str = "ring.new";
+/// The magic numbers of tmpfs and ramfs.
+const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 const MIB: u64 = 1 << 20;
 /// A quarter of a ring is room for records. One that finds no room is committed through the store.
 const RING_BYTES_MIN: u64 = 16 * MIB;
@@ -30,12 +32,17 @@ pub struct Disk {
 
 impl Disk {
     /// Returns the keeper that the ring describes. `new_bytes` is the size of the ring if there is none yet.
-    pub fn open(dir: &Path, new_bytes: u64) -> anyhow::Result<(Disk, Keeper)> {
+    pub fn open(dir: &Path, new_bytes: u64, is_trial: bool) -> anyhow::Result<(Disk, Keeper)> {
         ensure!(
             (RING_BYTES_MIN..=RING_BYTES_MAX as u64).contains(&new_bytes),
             "choose a --size from 16 MiB to 1 GiB"
         );
         let (lock, path) = (lock(dir)?, dir.join(RING));
+        ensure!(
+            is_trial || !IN_MEMORY.contains(&(fstatfs(&lock)?.f_type as u32)),
+            "{} is in memory, so a power cut would lose answered changes; give --dir a directory on a disk",
+            dir.display()
+        );
         let shown = path.display();
         let length = match fs::metadata(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => 0,

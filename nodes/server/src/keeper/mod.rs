@@ -33,6 +33,8 @@ pub struct KeeperOptions {
     /// Keepers that can lose their disks together have the same.
     pub machine: String,
     pub credential: Credential,
+    /// Nothing that matters is kept, so its directory may be in memory.
+    pub is_trial: bool,
 }
 
 /// It runs until the process ends, which may be at any moment: all that it has answered for is on its disk.
@@ -48,12 +50,13 @@ pub struct KeeperProcess {
 impl KeeperProcess {
     /// Returns once it has read its ring, and listens.
     pub async fn start(options: KeeperOptions) -> anyhow::Result<Arc<KeeperProcess>> {
-        let KeeperOptions { name, listen, dir, ring_bytes, machine, credential } = options;
+        let KeeperOptions { name, listen, dir, ring_bytes, machine, credential, is_trial } =
+            options;
         ensure!(
             credential.is_of_keeper(&name),
             "that credential is not this keeper's; get one from `baton credential issue URL {name} --role keeper`"
         );
-        let (disk, keeper) = Disk::open(&dir, ring_bytes)?;
+        let (disk, keeper) = Disk::open(&dir, ring_bytes, is_trial)?;
         let (condition, contents) = (keeper.condition_at_start(), keeper.status());
         let listener = baton_net::listen(&listen).await.map_err(|error| {
             anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")

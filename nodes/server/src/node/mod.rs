@@ -17,6 +17,7 @@ use baton_store::Store;
 
 use crate::identity::Guarded;
 use crate::stored::Roster;
+use crate::stored::need_of_keepers::lacks_needed_keepers;
 
 /// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
 pub const FIRST_SHARD: ShardId = ShardId(0);
@@ -30,6 +31,8 @@ pub struct Node {
     pub generation: u64,
     /// The cluster's, when this server started.
     pub first_level: Level,
+    /// It was formatted to have keepers, and had none by then.
+    pub has_awaited_keepers: bool,
     pub is_copy: bool,
     pub is_on_rados: bool,
     pub guarded: Arc<Guarded>,
@@ -65,6 +68,13 @@ impl Node {
 
     pub fn level(&self) -> Level {
         self.first_level.max(self.guarded.level())
+    }
+
+    /// Whether it admits no client. It asks the store, since a client may call the moment that keepers have been added.
+    pub async fn awaits_first_keepers(&self) -> anyhow::Result<bool> {
+        Ok(self.has_awaited_keepers
+            && !self.level().has_keepers()
+            && lacks_needed_keepers(&*self.store).await?)
     }
 
     /// The name of the server that runs `shard`.

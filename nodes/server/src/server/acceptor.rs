@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
+use baton_net::keepers::NO_KEEPERS_YET;
 use baton_net::{AdminClient, Cluster, Connection, Dialer, Error};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
@@ -114,6 +115,10 @@ async fn serve(
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
         }
         Purpose::Link { shard, session, name } => {
+            let is_an_operator = rights.admin && name == AdminClient::NAME;
+            if !is_an_operator && node.awaits_first_keepers().await.map_err(|_| Error::Closed)? {
+                return refuse(connection, NO_KEEPERS_YET).await;
+            }
             let Some((hosted, term)) = find(&server.hosting, shard).await else {
                 return direct(node, connection).await;
             };

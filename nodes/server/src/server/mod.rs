@@ -21,6 +21,7 @@ use crate::node::messages::{Peers, TO_MONITOR_MAX};
 use crate::node::reach::Reach;
 use crate::process::memory::Memory;
 use crate::stored::credentials::Security;
+use crate::stored::need_of_keepers::lacks_needed_keepers;
 use crate::stored::{Roster, wait_for_store};
 use crate::sweep::settlement::IdleClients;
 use crate::{membership, sweep};
@@ -98,6 +99,9 @@ impl Server {
         } = identity::establish(candidate).await?;
 
         let store: Arc<dyn Store> = compared.clone();
+        let lacks = || lacks_needed_keepers(&*store);
+        let has_awaited_keepers = !superblock.level.has_keepers()
+            && wait_for_store(lacks, |waiting| tracing::warn!("{waiting}")).await?;
         let enrol = || Roster::update(&*store, |roster| roster.enrol(&name, &address));
         let roster = wait_for_store(enrol, |waiting| tracing::warn!("{waiting}")).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
@@ -110,6 +114,7 @@ impl Server {
             admission,
             generation: superblock.generation,
             first_level: superblock.level,
+            has_awaited_keepers,
             is_copy,
             is_on_rados: baton_store::is_rados(&url),
             guarded,

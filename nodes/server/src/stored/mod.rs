@@ -3,6 +3,7 @@
 mod access;
 pub mod credentials;
 pub mod logs;
+pub mod need_of_keepers;
 pub mod quarantine;
 pub mod roster;
 pub mod superblock;

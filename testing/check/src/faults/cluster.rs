@@ -89,7 +89,8 @@ impl<'a> Cluster<'a> {
         let lease = |lease| humantime::format_duration(lease).to_string();
         let (read, write) = (lease(options.leases.read_lease), lease(options.leases.write_lease));
         let url = cluster.store.url();
-        let format = ["format", &url, "--read-lease", &read, "--write-lease", &write];
+        let mut format = vec!["format", &url, "--read-lease", &read, "--write-lease", &write];
+        format.extend(cluster.keepers.is_empty().then_some("--without-keepers"));
         cluster.baton(PATIENCE, &format)?;
         cluster.issue(&cluster.operator, "admin")?;
         cluster.seats.iter().try_for_each(|seat| cluster.issue(seat, "read-write"))?;

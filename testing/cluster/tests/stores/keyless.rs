@@ -193,7 +193,7 @@ fn a_new_user_deploys(site: Site) {
     };
     let (url, address) = (&site.url[..], free_address());
     for step in [
-        &["format", url][..],
+        &["format", url, "--without-keepers"][..],
         &["credential", "issue", url, "admin", "--role", "admin"],
         &["credential", "issue", url, "client", "--role", "read-write"],
     ] {

@@ -126,7 +126,8 @@ impl Stores {
             let _ = fs::remove_file(credential);
             let issue = ["credential", "issue", url, name, "--role=keeper", "--output", credential];
             self.run(machine, &issue);
-            let mut keeper = self.baton(machine, &["keeper", "--name", name, "--machine", name]);
+            let mut keeper =
+                self.baton(machine, &["keeper", "--trial", "--name", name, "--machine", name]);
             keeper.args([
                 "--credential",
                 credential,

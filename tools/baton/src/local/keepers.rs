@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use baton_net::keepers::KeeperReport;
-use baton_server::{KeeperAt, KeeperOrders, Roster};
+use baton_server::{KeeperAt, KeeperOrders, Roster, Superblock};
 
 use super::{Local, Process};
 use crate::credential::issue_to_keeper;
@@ -32,7 +32,7 @@ impl Local {
                 ["--machine", &name],
                 ["--size", RING],
             ];
-            let arguments = ["keeper"].iter().chain(arguments.as_flattened());
+            let arguments = ["keeper"].iter().chain(arguments.as_flattened()).chain(&["--trial"]);
             Process::new(
                 self,
                 name.clone(),
@@ -58,11 +58,26 @@ impl Local {
             return Ok(Ok(()));
         }
         let (orders, mut started) = (KeeperOrders::open(&self.store()).await?, Vec::new());
+        // A credential is no good if the store has been moved or adopted. Its first line names the store.
+        let identity = format!("{}\n", orders.file_system.identity);
+        let is_outdated = |keeper: &Process| {
+            let pem = fs::read_to_string(self.keeper_credential(&keeper.name));
+            pem.is_ok_and(|pem| !pem.contains(&identity))
+        };
+        // An adopted copy may be only a drill's, whose original still needs its keepers' disks.
+        let Superblock { id, earlier, .. } = &orders.file_system.superblock;
+        if !earlier.is_empty()
+            && self.keepers().iter().all(is_outdated)
+            && orders.awaits_first_keepers().await?
+        {
+            for keeper in self.keepers() {
+                keeper.ended(Instant::now()).await;
+            }
+            self.put_keepers_disks_aside(*id)?;
+        }
         for (mut keeper, at) in self.keepers().into_iter().zip(self.keeper_addresses()) {
-            // It is no good if the store has been moved or adopted. Its first line names the store.
             let file = self.keeper_credential(&keeper.name);
-            let identity = format!("{}\n", orders.file_system.identity);
-            if fs::read_to_string(&file).is_ok_and(|pem| !pem.contains(&identity)) {
+            if is_outdated(&keeper) {
                 keeper.ended(Instant::now()).await;
             }
             if !keeper.is_running() {
@@ -149,8 +164,18 @@ impl Local {
     /// Those that a new file system finds are another's, which may still need them.
     pub fn put_keepers_disks_aside(&self, successor: u64) -> anyhow::Result<()> {
         let disks = self.dir.join("keepers");
-        if fs::read_dir(&disks).is_ok_and(|mut it| it.next().is_some()) {
-            fs::rename(&disks, disks.with_extension(format!("before-{successor:016x}")))?;
+        let aside = disks.with_extension(format!("before-{successor:016x}"));
+        // They are copied, since `keepers` may be a disk of its own.
+        for disk in fs::read_dir(&disks).into_iter().flatten().collect::<Result<Vec<_>, _>>()? {
+            let (ring, folder) = (disk.path().join("ring"), aside.join(disk.file_name()));
+            if ring.is_file() {
+                fs::create_dir_all(&folder)?;
+                fs::copy(&ring, folder.join("ring"))?;
+                for it in [&folder.join("ring"), &folder, &aside, &self.dir] {
+                    fs::File::open(it)?.sync_all()?;
+                }
+                fs::remove_file(ring)?;
+            }
         }
         Ok(())
     }

@@ -42,6 +42,7 @@ impl Place {
         if object.named.is_none() {
             object.existing()?;
         }
+        dialer.check_admission().await?;
         let host = match store {
             true => RealHost::through(dialer.clone()).await?,
             false => RealHost::keyless(dialer.clone()),
