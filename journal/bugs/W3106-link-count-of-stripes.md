@@ -21,6 +21,8 @@ After six rounds the directory shows a link count of 1, which programs take for 
 | Two rounds that agree on all changes | They never do while frames arrive |
 | Hold changes back for the `stat` | It would give an exact count on several shards too. But it takes a new message, and lets a slow reader hold up writers. Not built |
 
+**What stays.** We had expected one answer to settle the first case, since a single mount makes all of its changes. But the balancer dealt the stripes out to three servers within seconds. From then on, about half of a limited mount's looks showed 1, and the others 3 or 4. That case allows only 3 and 4, so it still fails.
+
 **Cost.** A client's first `stat` of a busy directory takes one more request, and a second round if its stripes are on several shards. A `mkdir` or `rmdir` raises a striped directory's ctime by one more nanosecond than its mtime. A server of release 0.3.0 does not count those changes, so beside one a wrong count is rarer, but still possible.
 
 **Tests.** `striped_directory_shows_only_link_counts_that_it_has_had`, and the story `subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all`, whose stripes are on two shards.
