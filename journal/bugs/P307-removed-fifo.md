@@ -17,3 +17,9 @@ We considered a hold until the kernel forgets the inode, and did not build it. A
 
 ## Tests
 The case `removed_fifo_goes_stale_while_open`. The case `removed_file_goes_stale_under_o_path`. `file_that_another_mount_has_removed_goes_stale_under_o_path` is expected to fail.
+
+## Two further designs, neither built
+- **Act on the revocation of the name,** as on a removal of our own, and let a notice prune the inode if it is unused. A mount hears of a removal only while it has a lease on the directory, which an idle one lets lapse. So that would mend the case, and not a descriptor that is kept for minutes. A kernel without that notice would also keep removed files for ever.
+- **Look for such descriptors in `/proc`,** where their links have no mode bits, and open their files. That covers an idle mount and leaks nothing. But every mount would read all descriptors of its machine several times in a write lease. Among 1,300 processes, a script took half a second of processor time to read their `fdinfo` once.
+
+Either would also take the clock from `open_until_freed`, which tells by this very bug that an inode has been freed.
