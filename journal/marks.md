@@ -158,4 +158,3 @@ A later seed then failed, by the judge's fault. It took a `syncfs` on any mount 
 ## What is left
 - A file that was mapped for writing when its mount died counts as incomplete, even if it had been synced. Linux tells of no store. A retry that only maps it again needs an operator.
 - A program that trusts `stat` and never opens the file, as `tar` does with an empty one, is told nothing.
-- A mount in another time namespace compares its start with marks by another clock. That concerns only `syncfs` at another place.

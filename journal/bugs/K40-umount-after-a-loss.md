@@ -22,7 +22,7 @@ One more `syncfs` for each `umount`, which the unmount would have made anyway. U
 
 ## A busy mount
 An independent test pointed out that `umount(2)` has one way to fail. So a mount with a loss keeps a descriptor of its own top, and the call gives `EBUSY`. That ends when a `syncfs` has failed, as the helper's does,
-or when the loss is acknowledged. A `sync` does not count, since it tells nobody. Before the kernel sends its own request for a sync, the mount cannot see the caller, and any failed sync counts.
+or when the loss is acknowledged. A `sync` does not count, since it tells nobody. [L4107](L4107-untold-loss-on-an-old-kernel.md) has the kernels that send no request for a sync.
 
 The descriptor is opened anew twice a second. Otherwise it would keep a mount alive for ever after `umount -l`.
 
@@ -34,7 +34,7 @@ The descriptor is opened anew twice a second. Otherwise it would keep a mount al
 ## Remounts and read-only mounts (W2174, W2175)
 A first deployment from the manual met mounts that stayed busy. Reading the code for those showed the opposite fault. Linux syncs for every remount, and throws the answer away. The mount counted that as a report,
 so `mount -o remount,noexec` and then a bare unmount succeeded after a loss (W2174). The rule is that only a call which tells its caller counts, so `mount` and `fsconfig` are now left out, as `sync` was.
-We did not turn that into a list of the calls that do count. The mount cannot see every caller, and the helper's `syncfs` must always free it. Before the kernel sends its own request for a sync, a remount still counts, by our reading.
+We did not turn that into a list of the calls that do count. The mount cannot see every caller, and the helper's `syncfs` must always free it.
 
 `syncfs` on a read-only file system returns 0 before Linux asks anybody (W2175). A mount that is remounted read-only after its own loss therefore vouches for it. `mount -i` passes every helper over, so we cannot refuse that remount for good.
 

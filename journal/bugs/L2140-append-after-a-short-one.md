@@ -12,7 +12,7 @@
 
 Only `write`, `writev` and their `p` forms bring their rest along, and the end of each raises the count, whether it succeeds, comes short or fails. So the kind of the next call does not matter, though `io_submit` and io_uring are not counted.
 
-If the count cannot be read at the first piece, as under a kernel without `CONFIG_TASK_IO_ACCOUNTING`, the append is made piece by piece, with the costs that W301 lists. If it cannot be read at a later one, that piece fails. A new call then gets `EINTR`, and the old one returns less than it has added. No case shows these two paths.
+If the count cannot be read at the first piece, as under a kernel without `CONFIG_TASK_IO_ACCOUNTING`, the append is made piece by piece, with the costs that W301 lists. If it cannot be read at a later one, that piece fails. A new call then gets `EINTR`, and the old one returns less than it has added. [W4445](W4445-append-without-descriptors.md) has since closed the second path.
 
 A program that goes on with the rest of its buffer after a short count now always adds that twice, which the manual allows. Before, that depended on the same race.
 

@@ -28,6 +28,8 @@ pub struct Config {
     pub origin: Option<baton_protocol::Origin>,
     /// When it was made.
     pub began: baton_protocol::Tick,
+    /// By how many nanoseconds its ticks are ahead of its machine's, as in a time namespace.
+    pub clock_lead: i64,
 }
 
 /// One connection. A successor to a shard is always reached by another.

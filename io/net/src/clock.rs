@@ -14,6 +14,16 @@ pub fn tick() -> Tick {
     Tick(nanoseconds(ClockId::Boottime) as u64)
 }
 
+/// By how many nanoseconds our time namespace puts [`tick`] ahead. A kernel without those lacks the file.
+pub fn lead() -> i64 {
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    let lead = offsets.lines().find_map(|line| {
+        let mut numbers = line.strip_prefix("boottime")?.split_whitespace().map(str::parse::<i64>);
+        Some(numbers.next()?.ok()? * 1_000_000_000 + numbers.next()?.ok()?)
+    });
+    lead.unwrap_or(0)
+}
+
 /// The time of day: this machine's, unless [`overrule`] has replaced it.
 pub fn wall() -> Timestamp {
     match WALL_AT_BOOT.load(Relaxed) {

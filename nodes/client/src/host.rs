@@ -22,6 +22,11 @@ pub trait Host: Send + Sync + 'static {
     /// A steady clock that counts suspend.
     fn now(&self) -> Tick;
 
+    /// By how many nanoseconds that clock is ahead of the machine's own.
+    fn clock_lead(&self) -> i64 {
+        0
+    }
+
     fn wall(&self) -> Timestamp;
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;

@@ -1,5 +1,5 @@
 """A file gains exactly the bytes that a write has returned, once, and where the call meant them."""
-import ctypes, mmap, os, signal, struct, time
+import ctypes, mmap, os, resource, signal, struct, time
 from harness import background, case, child, error_of, get, libc, put, threads_of
 from helpers.constants import IN_MEMORY, PAGE
 from helpers.files import address_of, cached_pages
@@ -72,6 +72,35 @@ def append_after_one_whose_buffer_went_away_is_lost(c):
         counts, log = with_late_notices(c, 2, appends_of_which_one_loses_its_buffer, c, f"/{n}", append)
         if log.lstrip(b"\0") != added:
             return f"two appends returned {counts} and were synced, and left {len(log)} bytes that end in {log[-4:]}"
+
+
+@case("--servers", "1", bug="W4445")
+def append_returns_less_than_it_adds_once_the_mount_has_no_descriptor_left(c):
+    put(c.b + "/log", b"")
+    fd, buffer, counts = os.open(c.a + "/log", os.O_WRONLY | os.O_APPEND), mmap.mmap(-1, 4 * MIB), []
+    c.signal("server-0", signal.SIGSTOP)
+    append = background(lambda: counts.append(write_alike(fd, buffer)))
+    wait_until(lambda: cached_pages(buffer) == len(buffer) // PAGE)
+    limits = resource.prlimit(c.pid("mount-0"), resource.RLIMIT_NOFILE)
+    resource.prlimit(c.pid("mount-0"), resource.RLIMIT_NOFILE, (3, limits[1]))
+    c.signal("server-0", signal.SIGCONT)
+    append.join(10), resource.prlimit(c.pid("mount-0"), resource.RLIMIT_NOFILE, limits)
+    append.join(), os.fsync(fd)
+    if (size := os.stat(c.b + "/log").st_size) != max(counts[0], 0):
+        return f"an append returned {counts[0]}, and added {size} bytes"
+
+
+@case("--servers", "1", bug="W4446", fails="sometimes")
+def rest_of_an_append_whose_buffer_went_away_is_added_twice(c):
+    """It passes if the mount was too slow to read the whole buffer first."""
+
+    def the_rest(fd, buffer):
+        assert libc.mprotect(ctypes.c_void_p(address_of(buffer) + 2 * MIB), ctypes.c_size_t(PAGE), mmap.PROT_READ) == 0
+        return os.write(fd, memoryview(buffer)[2 * MIB:])
+
+    counts, log = appends_of_which_one_loses_its_buffer(c, "/log", the_rest)
+    if len(log) != sum(counts):
+        return f"two appends returned {counts}, and added {len(log)} bytes"
 
 
 def appends_until_one_fails(c, name, error, make_room=lambda: None, buffers=(b"a" * 7 * MIB,)):

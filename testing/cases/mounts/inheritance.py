@@ -119,6 +119,17 @@ def next_mount_at_another_path_syncs_a_file_that_lacks_its_writes(c):
         return f"on the machine that has lost the file's writes, these succeed: {wrong}"
 
 
+@case(*SHORT_LEASE, bug="W4444")
+def syncfs_of_a_next_mount_whose_clock_is_behind_misses_a_loss(c):
+    server = next(word for word in get(f"/proc/{c.pid('mount-0')}/cmdline").decode().split("\0") if "127." in word)
+    lose_a_scene(c)
+    lag = int(float(get("/proc/uptime").split()[0]) * 0.9)
+    top = mount(c, "elsewhere", server, prefix=("unshare", "--time", f"--boottime=-{lag}"))
+    assert top and not error_of(os.listdir, top)
+    if run("sync", "-f", top) == 0:
+        return "a mount in another time namespace has started after a loss on its machine, and its syncfs succeeds"
+
+
 @case(*SHORT_LEASE, bug="L800")
 def next_mount_syncs_a_file_that_lacks_its_mapped_stores(c):
     """Linux may write the pages back before the crash."""

@@ -15,13 +15,14 @@ def unmounts(path):
     return wait_until(lambda: libc.umount2(path.encode(), 0) == 0)
 
 
-def wait_until_kept_busy(c, name, path):
+def holds_its_top(c, name, path):
     """The mount holds a descriptor of its own top while it has a loss to tell of."""
-    def holds_its_top():
-        with contextlib.suppress(FileNotFoundError):
-            return path in [os.readlink(it.path) for it in os.scandir(f"/proc/{c.pid(name)}/fd")]
+    with contextlib.suppress(FileNotFoundError):
+        return path in [os.readlink(it.path) for it in os.scandir(f"/proc/{c.pid(name)}/fd")]
 
-    assert wait_until(holds_its_top)
+
+def wait_until_kept_busy(c, name, path):
+    assert wait_until(lambda: holds_its_top(c, name, path))
 
 
 def lose_a_write(c):
@@ -54,6 +55,21 @@ def umount_succeeds_after_a_loss_and_a_remount(c):
     if wait_until(lambda: libc.umount2(c.a.encode(), 0) == 0, 2):
         return "a mount had lost a write and told nobody, and after a remount it could be unmounted"
     assert run("sh", UMOUNT_HELPER, c.a) == 5
+
+
+@case(*LEASE, bug="L4107", kernel="6.1")
+def umount_on_an_old_kernel_succeeds_after_a_loss_that_no_syncfs_has_reported(c):
+    """There the mount hears of a remount, of a `sync` and of the kernel's own write-back just as of a `syncfs`."""
+    put(c.a + "/f", b""), lose_appends(c, "f")
+    if not wait_until(lambda: holds_its_top(c, "mount-0", c.a)):
+        return "a mount had lost a write and told nobody, and was not kept busy"
+    for words in [("mount", "--internal-only", "-o", "remount,noexec", c.a), ("sync",)]:
+        assert run(*words) == 0
+        if wait_until(lambda: libc.umount2(c.a.encode(), 0) == 0, 2):
+            return f"a mount had lost a write and told nobody, and after `{words[0]}` it could be unmounted"
+    assert run("sync", "-f", c.a) != 0
+    if not unmounts(c.a):
+        return "a syncfs has reported the loss, and the mount stays busy"
 
 
 @case(*LEASE, bug="W2175", fails="always")

@@ -39,7 +39,12 @@ impl Core {
 
     /// Whether the file may lack a lost write, going by the inodes that we have been told.
     pub fn is_suspect(&self, id: Id) -> bool {
-        self.session.losses.is_suspect(id)
+        self.session.losses.is_suspect(id) || self.is_in_flight_at_expiry(id)
+    }
+
+    /// Whether it is one of [`Core::in_flight_at_expiry`].
+    pub fn is_in_flight_at_expiry(&self, id: Id) -> bool {
+        self.files.is_in_flight_at_expiry(id)
     }
 
     /// Whether we would have been told of another mount's writes to the file, or of their loss.

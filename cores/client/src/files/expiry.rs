@@ -44,12 +44,19 @@ impl Files {
     }
 
     pub fn in_flight_at_expiry(&self) -> Vec<Id> {
-        let files = self.files.values().filter(|file| file.is_abandoned && file.is_dirty());
-        files.map(|file| file.id).collect()
+        self.files.values().filter(|file| file.was_in_flight()).map(|file| file.id).collect()
+    }
+
+    pub fn is_in_flight_at_expiry(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.was_in_flight())
     }
 }
 
 impl File {
+    fn was_in_flight(&self) -> bool {
+        self.is_abandoned && self.is_dirty()
+    }
+
     /// When the hold was last confirmed, if somebody would lose something by its end. A hold that
     /// only keeps an open file alive is simply taken again.
     pub fn claim(&self) -> Option<Tick> {

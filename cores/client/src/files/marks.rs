@@ -75,7 +75,8 @@ impl File {
 
     fn widen_mark(&mut self, session: &mut Session, bytes: Option<Range<u64>>, pages: bool) {
         let Some(origin) = session.config.origin else { return };
-        let (since, version) = (session.turn.now.0, session.requests.last().0 + 1);
+        let (since, version) =
+            (session.config.on_the_machine(session.turn.now), session.requests.last().0 + 1);
         let blank = Mark { origin, since, version, bytes: ByteRanges::default(), has_pages: false };
         let old = self.marking.logged.clone().unwrap_or(blank);
         let (bytes, has_pages) = (old.bytes.with(bytes), old.has_pages || pages);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::Fact;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{ByteRanges, Id, Mark, MarkReport, Op};
+use baton_protocol::{ByteRanges, Id, Mark, MarkReport, Op, Tick};
 use rangemap::RangeSet;
 
 use super::Losses;
@@ -40,7 +40,12 @@ impl Config {
     /// Whether a sync of this whole mount answers for another mount's writes. It does if it may have replaced
     /// that mount: it is in the same place, or it began after they were made.
     pub fn succeeds(&self, mark: &Mark) -> bool {
-        self.origin == Some(mark.origin) || mark.since <= self.began.0
+        self.origin == Some(mark.origin) || mark.since <= self.on_the_machine(self.began)
+    }
+
+    /// Marks are dated by the one clock that all mounts of a machine share.
+    pub(crate) fn on_the_machine(&self, tick: Tick) -> u64 {
+        tick.0.saturating_add_signed(-self.clock_lead)
     }
 }
 

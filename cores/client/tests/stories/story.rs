@@ -86,6 +86,7 @@ impl Story {
             has_upper_cache: false,
             origin: None,
             began: Default::default(),
+            clock_lead: 0,
         };
         adjust(&mut config);
         let mut story = Story {

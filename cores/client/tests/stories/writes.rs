@@ -321,6 +321,21 @@ fn a_flush_that_was_sent_before_an_expiry_is_not_kept_and_sent_again_after_it() 
 }
 
 #[test]
+fn a_file_is_suspect_while_a_flush_from_before_an_expiry_is_unanswered() {
+    let mut story = Story::new();
+    story.start_writing(BUFFERING);
+    flush_and_wait(&mut story);
+    let old = story.request(A);
+    assert!(!story.core.is_suspect(frame().id));
+    let evicted = Greeting { evicted: Some(Timestamp(1)), ..Greeting::default() };
+    story.hear(A, ToClient::Greeting(evicted));
+    story.requests();
+    assert!(story.core.is_suspect(frame().id));
+    story.refuse(&old, Refusal::Expired);
+    assert_eq!(story.core.check_complete(frame().id), Err(Error::Lost));
+}
+
+#[test]
 fn a_hold_that_expires_with_nothing_unsynced_fails_its_handle_and_no_syncfs() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);

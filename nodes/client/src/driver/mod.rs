@@ -121,6 +121,7 @@ impl Driver {
                 .machine
                 .map(|machine| baton_protocol::Origin { machine, place: options.place }),
             began: host.now(),
+            clock_lead: host.clock_lead(),
         };
         let is_asleep = estate.is_some();
         let (core, unannounced) = match estate {

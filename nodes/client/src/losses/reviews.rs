@@ -171,6 +171,10 @@ impl File {
         if !self.client.is_suspect(self.id) {
             return Ok(());
         }
+        if self.client.driver().with(|core| core.is_in_flight_at_expiry(self.id)) {
+            // Only its answer tells whether that flush is lost.
+            self.client.driver().flush_for_reading(self.id).await?;
+        }
         self.client.review(self.id).await?;
         self.client.driver().with(|core| core.check_complete(self.id))
     }

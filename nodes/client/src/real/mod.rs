@@ -104,6 +104,10 @@ impl Host for RealHost {
         clock::tick()
     }
 
+    fn clock_lead(&self) -> i64 {
+        clock::lead()
+    }
+
     fn wall(&self) -> Timestamp {
         clock::wall()
     }

@@ -34,17 +34,32 @@ pub struct Writer {
     call: Option<SystemCall>,
 }
 
-/// Tells a thread's `write`, or a call of that family, from whatever the thread does after it. This is the number
+/// Tells a thread's `write`, or a call of that family, from whatever the thread does after it, by the number
 /// of such calls that it has finished, which rises however each ends.
-#[derive(Clone, Copy, PartialEq)]
-pub struct WriteId(u64);
+pub struct WriteId {
+    /// It stays open, so that no later look fails for want of a descriptor.
+    counts: File,
+    finished: u64,
+}
 
 impl WriteId {
     /// `None` if we cannot look, or the kernel does not count.
     pub fn of(thread: u32) -> Option<WriteId> {
-        let counts = processes::read_about(thread, "io")?;
-        counts.lines().find_map(|it| it.strip_prefix("syscw: ")?.parse().ok()).map(WriteId)
+        let counts = File::open(format!("/proc/{thread}/task/{thread}/io")).ok()?;
+        Some(WriteId { finished: finished_writes(&counts)?, counts })
     }
+
+    /// Whether its thread is still in that call.
+    pub fn goes_on(&self) -> Option<bool> {
+        Some(finished_writes(&self.counts)? == self.finished)
+    }
+}
+
+fn finished_writes(counts: &File) -> Option<u64> {
+    let mut text = [0; 512];
+    let len = counts.read_at(&mut text, 0).ok()?;
+    let mut lines = str::from_utf8(&text[..len]).ok()?.lines();
+    lines.find_map(|it| it.strip_prefix("syscw: ")?.parse().ok())
 }
 
 /// What a write's own flags say, which override its descriptor's `O_APPEND`.

@@ -97,19 +97,15 @@ impl LongAppends {
         piece: &Piece,
     ) -> Result<Option<Arc<Cut>>> {
         let (node, thread) = (open.node, piece.caller.thread);
-        let Some((is_due, has_landed)) = self
-            .calls
-            .lock()
-            .get(&node)
-            .map(|it| (it.turn_is_due, it.newest.rest.lock().is_some()))
-        else {
+        let Some(is_due) = self.calls.lock().get(&node).map(|it| it.turn_is_due) else {
             return Ok(None);
         };
         let gives_a_turn = is_due <= Instant::now();
         if gives_a_turn {
             give_a_turn(&open.file).await;
         }
-        let write = has_landed.then(|| WriteId::of(thread)).flatten();
+        let newest = self.calls.lock().get(&node).map(|it| it.newest.clone());
+        let goes_on = newest.and_then(|it| it.rest.lock().as_ref()?.of.goes_on());
         let mut calls = self.calls.lock();
         let Some(mut call) = calls.remove(&node) else { return Ok(None) };
         if (call.newest.thread, call.newest.offset) != (thread, piece.offset) {
@@ -119,9 +115,7 @@ impl LongAppends {
         }
         let rest = call.newest.rest.lock().take();
         // Linux may have cut the call short, and then its thread's next append has this very offset.
-        if let Some(rest) = &rest
-            && rest.of != write.ok_or(Errno::INTR)?
-        {
+        if rest.is_some() && !goes_on.ok_or(Errno::INTR)? {
             return Ok(None);
         }
         call.newest = Cut::after(node, piece, rest);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Caller, InodeProbe};
+use baton_fuse::{Caller, Device, InodeProbe, Session};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -14,6 +14,8 @@ use crate::caller;
 use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+const LOOKS_FOR_A_SYNCFS: u32 = 3;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 /// Only `syncfs` tells its caller our answer. So `sync` and an unmount need not wait for every shard to say
 /// what earlier mounts have lost.
@@ -26,14 +28,20 @@ pub async fn sync(client: &Client, caller: Caller) -> baton_client::Result<()> {
     }
 }
 
-#[derive(Default)]
 pub struct UntoldLosses {
+    /// The kernel sends no request for a sync. Those that we get then have no caller, and come for its write-back too.
+    has_a_sentinel: bool,
     /// The number of the last loss that had happened when a `syncfs` failed.
     pub told: AtomicU64,
     changed: Notify,
 }
 
 impl UntoldLosses {
+    pub fn new(session: &Session) -> UntoldLosses {
+        let has_a_sentinel = session.write_backs.is_some();
+        UntoldLosses { has_a_sentinel, told: AtomicU64::default(), changed: Notify::new() }
+    }
+
     /// Never returns.
     pub async fn keep_busy(&self, client: &Client, mount: &InodeProbe) {
         let mut _top = None;
@@ -54,15 +62,36 @@ impl UntoldLosses {
     }
 
     /// `sync` and a remount send the same request, and tell nobody.
-    pub async fn sync_has_failed(&self, client: &Client, caller: Caller) {
+    pub async fn sync_has_failed(&self, client: &Client, caller: Caller, device: Device) {
+        let Some(loss) = client.last_loss().filter(|it| *it > self.told.load(Relaxed)) else {
+            return;
+        };
         let silent = [libc::SYS_sync, libc::SYS_mount, libc::SYS_fsconfig];
-        if let Some(loss) = client.last_loss()
-            && caller::system_call(caller.thread)
+        let is_told = match self.has_a_sentinel {
+            true => Pool::Callers.run(move || is_in_a_syncfs(device)).await,
+            false => caller::system_call(caller.thread)
                 .await
-                .is_none_or(|it| !silent.contains(&it.number))
-        {
+                .is_none_or(|it| !silent.contains(&it.number)),
+        };
+        if is_told {
             self.told.fetch_max(loss, Relaxed);
             self.look_again();
         }
     }
+}
+
+/// Whether some thread is seen to wait in a `syncfs` of that file system. One that runs shows no call, so we look again.
+fn is_in_a_syncfs(device: Device) -> bool {
+    let syncfs = format!("{} 0x", libc::SYS_syncfs);
+    let waits = |thread| {
+        let call = caller::processes::call_of(thread)?;
+        let (descriptor, _) = call.strip_prefix(&syncfs)?.split_once(' ')?;
+        let link =
+            format!("/proc/{thread}/fd/{}", u64::from_str_radix(descriptor, 16).ok()? as i32);
+        baton_fuse::node_at(link.as_ref(), device).ok()?
+    };
+    (0..LOOKS_FOR_A_SYNCFS).any(|look| {
+        std::thread::sleep(look * BETWEEN_LOOKS);
+        caller::processes::other_threads().any(|it| waits(it).is_some())
+    })
 }

@@ -443,9 +443,8 @@ fn a_lost_write_fails_every_sync_and_publication_until_its_file_is_rewritten_or_
     drop(files);
 
     for _ in 0..2 {
-        // The sync comes first, since it waits for the fate of a flush that was on its way at the expiry.
-        assert_eio(read_write(&draft).sync_all());
         assert_eio(File::open(&draft));
+        assert_eio(read_write(&draft).sync_all());
         assert_eio(syncfs(here));
         assert_eio(fs::rename(&draft, &scene));
         assert_eio(rustix::fs::renameat_with(CWD, &scene, CWD, &draft, RenameFlags::EXCHANGE));
