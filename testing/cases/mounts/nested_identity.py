@@ -73,6 +73,15 @@ def restart_on_an_old_kernel_unmounts_file_systems_outside_the_mount(c):
 
 
 @case(*ONE_SERVER, bug="L3210")
+def baton_down_unmounts_file_systems_outside_a_dead_mount(c):
+    shows = bind_shows(c)
+    end(c), c.baton("down", c.dir)
+    assert c.a not in points()
+    if seen(shows + "/moana/frame") != b"pixels":
+        return "`baton down` has unmounted a file system outside the mount"
+
+
+@case(*ONE_SERVER, bug="L3210")
 def restart_cuts_a_bind_off_from_its_master(c):
     shows = bind_shows(c)
     sh('mount --make-rslave "$0/shows"; mkdir "$1/own"', c.a, shows), restart(c)

@@ -182,10 +182,10 @@ impl Local {
 
     /// Clears what a mount's process left behind when it died.
     pub fn detach(&self, number: usize) -> anyhow::Result<()> {
-        use rustix::mount::{UnmountFlags, unmount};
         let at = self.mountpoint(number);
         while self.is_mounted(number) {
-            unmount(&at, UnmountFlags::FORCE | UnmountFlags::DETACH)
+            self.abort(number)?;
+            baton_fuse::unmount(&at)
                 .with_context(|| format!("cannot unmount {}; try again as root", at.display()))?;
         }
         Ok(())
