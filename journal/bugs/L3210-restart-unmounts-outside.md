@@ -10,7 +10,7 @@ Linux repeats each unmount in the peers of that mount's parent, and a bind is a 
 The copies that the new mount got had also lost their peers, so a later mount below `/shows` did not reach the bind, which showed the bare directory.
 
 ## Fix
-Every detach passes `Top::spare_outsiders` in `io/fuse/src/mountpoint.rs`. If an inner mount has mounts of its own, the whole tree first becomes a slave. No path leads through a dead mount, so the inner ones cannot be changed singly.
+Every detach, that of `baton down` too, passes `Top::spare_outsiders` in `io/fuse/src/mountpoint.rs`. If an inner mount has mounts of its own, the whole tree first becomes a slave. No path leads through a dead mount, so the inner ones cannot be changed singly.
 The unmount then no longer reaches the copies in containers. [The fix of L4441](L4441-mounts-of-a-container.md) takes those away.
 
 Each copy joins the peer group or the master of its original, by `MOVE_MOUNT_SET_GROUP`, once all are in place.
