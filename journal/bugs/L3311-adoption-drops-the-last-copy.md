@@ -6,9 +6,9 @@
 
 **Rule.** Nothing drops the last copy.
 
-**Fix.** The swap that takes the new source also holds every snapshot that it lacks, until `--give-up`. The same happens when a source with the same id uses its eras again, as after its store was put back. Expiry also spares all that is older than any kept snapshot which lacks a file, and not only than the newest.
+**Fix.** The swap that takes the new source also holds every snapshot that it lacks, until `--release`. The same happens when a source with the same id uses its eras again, as after its store was put back. Expiry also spares all that is older than any kept snapshot which lacks a file, and not only than the newest.
 
-**Cost.** Held snapshots take room until they are given up, and the head is of version 3 meanwhile.
+**Cost.** Held snapshots take room until they are released, and the head is of version 3 meanwhile.
 
 **Test.** `testing/cases/play L3311`. `l3311_` in `tools/mirror/src/plan.rs`.
 

@@ -22,6 +22,13 @@ def blocks(c):
     return {it for it in glob.glob(c.dir + "/store/data/_*/*+") if os.path.getsize(it) > 1_000_000}
 
 
+def hide(paths):
+    """Returns what brings them back."""
+    for it in paths:
+        os.rename(it, it + "away")
+    return lambda: [os.rename(it + "away", it) for it in paths]
+
+
 def restored(c, source, name):
     """The bytes of one file of a snapshot, or the name of an error."""
     place = f"/restored-{random.getrandbits(32)}"

@@ -2,17 +2,10 @@
 import glob, json, os, shutil, signal, time
 from harness import Cluster, case, error_of, put
 from helpers.commands import begin, command, end_of, must, stop_once
-from helpers.mirrors import ALONE, FRAME, blocks, listed, restored, show
+from helpers.mirrors import ALONE, FRAME, blocks, hide, listed, restored, show
 from helpers.processes import wait_until
 
 PROMISE = "N22"
-
-
-def hide(paths):
-    """Returns what brings them back."""
-    for it in paths:
-        os.rename(it, it + "away")
-    return lambda: [os.rename(it + "away", it) for it in paths]
 
 
 @case(*ALONE, bug="W3301")
@@ -108,7 +101,7 @@ def work_that_only_the_mirror_has_outlasts_an_adoption(c):
         must(adopted, "mirror", "moana", vault, "--adopted"), must(adopted, "mirror", "moana", vault, "--keep", "daily=1")
         if gone := [it for it in ("final", last) if restored(adopted, f"{vault}@{it}", "frame") != FRAME]:
             return f"the mirror has dropped {gone}"
-        must(adopted, "mirror", "moana", vault, "--give-up", "all")
+        must(adopted, "mirror", "moana", vault, "--release", "all")
         assert len(listed(vault)) == 1
     finally:
         adopted.destroy()

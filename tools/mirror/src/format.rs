@@ -1,7 +1,7 @@
 //! What a mirror stores. Later releases must read all of it, so a struct here never changes and an enum only gains
 //! variants. Anything else takes a new [`VERSION`]. `docs/format.md` describes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::codec::{decode, decode_stored, decode_stored_start, encode, encode_onto};
@@ -62,6 +62,19 @@ pub struct Notes {
     pub given_up: BTreeSet<u64>,
     /// The mirror should have these, and has had no room for them.
     pub missing: Vec<Taken>,
+    /// The snapshots that are not in the chain.
+    pub forks: BTreeMap<u64, Stem>,
+    /// That of the unfinished snapshot, if it is to be a fork.
+    pub forking: Option<Stem>,
+    /// Its own snapshots in the source that do not have its mark.
+    pub inherited: Vec<Taken>,
+}
+
+/// The tree of the chain from which a fork was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stem {
+    pub batch: u64,
+    pub root: Link,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +132,7 @@ impl Lost {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unfinished {
     pub taken: Taken,
-    /// Only what differs from the newest kept snapshot is copied. Otherwise every key is replaced.
+    /// Only what differs from the end of the chain is copied. Otherwise every key is replaced.
     pub is_incremental: bool,
     pub root: Option<Link>,
     pub next: Position,

@@ -12,8 +12,9 @@
 //! | `own`, `record` | Which snapshots a mirror has taken, and whether it is whole. They do no I/O |
 //! | `image`, `verify`, `garbage` | Reading one snapshot, checking objects, and deleting those that nothing uses |
 //! | `tree`, `vault` | The map, and the objects |
-//! | `plan`, `window`, `update`, `keys`, `format` | What to copy and to keep, and what is stored. They do no I/O |
+//! | `plan`, `chain`, `window`, `update`, `keys`, `format` | What to copy and to keep, and what is stored. They do no I/O |
 
+mod chain;
 mod copy;
 mod format;
 mod garbage;
@@ -35,7 +36,7 @@ mod window;
 
 pub use format::{Head, Kept, Lost, Source, Taken};
 pub use image::{Image, Stretch};
-pub use own::Mark;
+pub use own::{Mark, unmarked_taker};
 pub use record::Shortfall;
 pub use run::{Mirror, Options, Progress, Report, Run, Superseded};
 pub use vault::Vault;

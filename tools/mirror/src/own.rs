@@ -6,7 +6,7 @@
 
 use baton_protocol::Name;
 
-use crate::format::{Head, Taken, hash};
+use crate::format::{Head, Kept, Taken, hash};
 
 const PREFIX: &str = "mirror-";
 const DIGITS: usize = 6;
@@ -27,6 +27,16 @@ fn id_and_number(name: &Name) -> Option<(u32, &str)> {
     let rest = str::from_utf8(name.as_bytes()).ok()?.strip_prefix(PREFIX)?;
     let (id, number) = rest.split_once('-').filter(|it| it.0.len() == 8)?;
     Some((u32::from_str_radix(id, 16).ok()?, number))
+}
+
+/// The mirror of release 0.3.0 that may have taken this snapshot. Those made no marks, so a person may have too.
+pub fn unmarked_taker(name: &Name) -> Option<u32> {
+    let (id, number) = id_and_number(name).filter(|_| Mark::of(name).is_none())?;
+    // People write dates, which one id in 100,000 looks like.
+    let is_date = format!("{id:08x}").parse().is_ok_and(|it: u32| {
+        it / 1_000_000 == 20 && matches!((it / 100 % 100, it % 100), (1..=12, 1..=31))
+    });
+    (!is_date && !number.starts_with('0') && number.parse::<u64>().is_ok()).then_some(id)
 }
 
 impl Mark {
@@ -66,16 +76,31 @@ impl Own {
             let Some((_, number)) = id_and_number(&it.name).filter(|it| it.0 == head.id) else {
                 continue;
             };
-            let is_own = if Mark::of(&it.name).is_some() {
+            let is_own = if let Some(mark) = Mark::of(&it.name) {
                 has_marks = true;
-                // A copy of the mirror has the same id, and takes snapshots of its own.
-                head.has(it) || head.unfinished.as_ref().is_some_and(|begun| begun.taken == *it)
+                // It may be a copy of the mirror, whose original needs what it has yet to mend.
+                let is_base = head.tip().is_some_and(|tip| tip.taken == *it && tip.is_whole());
+                let is_begun = head.unfinished.as_ref().is_some_and(|begun| begun.taken == *it);
+                !mark.is_for(place) && (is_base || is_begun && !head.has(it))
             } else {
                 !has_marks && number.parse().is_ok_and(|batch: u64| batch <= head.batch)
             };
-            earlier.extend(is_own.then(|| it.clone()));
+            earlier.extend((is_own || head.notes.inherited.contains(it)).then(|| it.clone()));
         }
         Own { mark: Mark::new(head.id, place), earlier }
+    }
+
+    /// Once the head has a snapshot with this mark, nothing else in it tells the earlier ones from those of others.
+    pub fn note_in(&self, head: &mut Head) {
+        let is_marked = |it: &Kept| Mark::of(&it.taken.name) == Some(self.mark);
+        if !head.notes.inherited.is_empty() || head.snapshots.iter().rev().any(is_marked) {
+            head.notes.inherited = self.earlier.clone();
+        }
+    }
+
+    /// The source has deleted it.
+    pub fn forget(&mut self, snapshot: &Taken) {
+        self.earlier.retain(|it| it != snapshot);
     }
 
     pub fn has(&self, snapshot: &Taken) -> bool {

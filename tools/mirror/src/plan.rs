@@ -1,7 +1,4 @@
 //! Decides what is copied next and what is kept, and makes each change of the head.
-//!
-//! The trees follow one another, and an object is in an unbroken run of them. So what only one tree has is what is newer
-//! than the tree before it, and is not in the tree after it.
 
 use baton_protocol::snapshot::{Era, Schedule};
 
@@ -28,9 +25,9 @@ fn are_kept(all: &[&Taken], keep: &Schedule, source: &[Taken]) -> Vec<bool> {
 }
 
 impl Head {
-    /// The era of the snapshot that was copied last, if the source still has that. Only then can it tell what has changed.
+    /// The era of the end of the chain, if the source still has that. Only then can it tell what has changed.
     pub fn base(&self, source: &[Taken]) -> Option<Era> {
-        self.snapshots.last().filter(|it| source.contains(&it.taken)).map(|it| it.taken.era)
+        self.tip().filter(|it| source.contains(&it.taken)).map(|it| it.taken.era)
     }
 
     /// The snapshots of the source that the schedule keeps, and that the mirror has no copy of or is to copy `again`.
@@ -54,7 +51,7 @@ impl Head {
         let needed = Vec::from_iter(
             mendable
                 .chain(owed.iter().filter(|it| !unfit.contains(it)))
-                .chain(self.snapshots.last().map(|it| &it.taken))
+                .chain(self.tip().map(|it| &it.taken))
                 .chain(self.unfinished.as_ref().map(|it| &it.taken))
                 .chain(source.iter().rfind(|it| own.has(it))),
         );
@@ -74,18 +71,20 @@ impl Head {
             return true;
         }
         // Only a whole copy tries again what is lost and not listed.
-        let is_listed = self.snapshots.last().is_some_and(|it| !it.lost.has_more);
+        let is_listed = self.tip().is_some_and(|it| !it.lost.has_more);
         let base = self.base(source).filter(|_| is_listed);
         // A whole copy has just outlasted one snapshot of the schedule, and would outlast the next.
         let is_slow = self.unfinished.is_some() && base.is_none();
         let lasting = wanted.iter().find(|it| !it.is_scheduled).or(wanted.last());
         let Some(taken) = (if is_slow { lasting } else { wanted.first() }) else { return false };
-        let is_incremental = base.is_some_and(|era| era < taken.era);
-        if is_incremental {
+        let stem = self.stem_for(taken);
+        let is_incremental = stem.is_none() && base.is_some_and(|era| era < taken.era);
+        if is_incremental || stem != self.notes.forking {
             self.abandon_unfinished();
         }
-        let newest = self.snapshots.last().map(|it| it.root);
-        let root = self.unfinished.as_ref().map_or(newest, |it| it.root);
+        self.notes.forking = stem;
+        let origin = stem.map(|it| it.root).or(self.tip().map(|it| it.root));
+        let root = self.unfinished.as_ref().map_or(origin, |it| it.root);
         let next = Position::Directory { home: self.source.volume };
         self.unfinished = Some(Unfinished {
             taken: taken.clone(),
@@ -95,21 +94,6 @@ impl Head {
             lost: Lost::default(),
         });
         true
-    }
-
-    fn first_batch_after(&self, snapshots: usize) -> u64 {
-        self.snapshots[..snapshots].last().map_or(0, |it| it.batch + 1)
-    }
-
-    pub fn abandon_unfinished(&mut self) {
-        self.supersede_unfinished(None);
-    }
-
-    fn supersede_unfinished(&mut self, successor: Option<Link>) -> Option<Unfinished> {
-        let (old, first_batch) =
-            (self.unfinished.take()?, self.first_batch_after(self.snapshots.len()));
-        self.garbage.extend(old.root.map(|root| Garbage::Tree { root, first_batch, successor }));
-        Some(old)
     }
 
     /// The present batch has brought the unfinished tree as far as `next`, or to its end.
@@ -130,22 +114,11 @@ impl Head {
             let is_better = !new.has_more && new.files.is_subset(&old.files);
             if is_better { at } else { self.snapshots.len() }
         });
+        self.notes.forks.extend(self.notes.forking.take().map(|stem| (new.batch, stem)));
         self.snapshots.push(new);
         if let Some(at) = worse {
             self.remove(at);
         }
-    }
-
-    fn remove(&mut self, at: usize) -> Taken {
-        let Kept { taken, root, batch, .. } = self.snapshots.remove(at);
-        let (first_batch, successor) = (self.first_batch_after(at), self.snapshots.get(at));
-        self.garbage.push(Garbage::Tree {
-            root,
-            first_batch,
-            successor: successor.map(|it| it.root),
-        });
-        self.notes.given_up.remove(&batch);
-        taken
     }
 
     /// Takes the head from whoever has it.
@@ -160,16 +133,24 @@ impl Head {
         self.notes.held.extend(only_here.map(|it| it.batch));
     }
 
-    /// Whether the source uses its eras again, as one does whose store has been put back.
+    /// Whether the source's store has been put back. It then lacks the newest, and either uses its eras again or has an
+    /// own snapshot again that the newest had replaced.
     pub fn has_gone_back(&self, source: &[Taken]) -> bool {
-        let newest = self.newest().map(|it| &it.taken).filter(|it| !source.contains(it));
-        newest.is_some_and(|old| source.iter().any(|it| it.era <= old.era && it.at > old.at))
+        let Some(Kept { taken: newest, .. }) = self.newest() else { return false };
+        let mark = Mark::of(&newest.name);
+        let is_back = |it: &Taken| mark.is_some() && Mark::of(&it.name) == mark;
+        let tells = |it: &Taken| it.era <= newest.era && (it.at > newest.at || is_back(it));
+        !source.contains(newest) && source.iter().any(tells)
     }
 
-    /// From now on the schedule alone decides about this one, and what it lacks fails no run.
+    /// From now on what this one lacks fails no run.
     pub fn give_up(&mut self, kept: &Kept) {
-        self.notes.held.remove(&kept.batch);
         self.notes.given_up.extend((!kept.is_whole()).then_some(kept.batch));
+    }
+
+    /// From now on the schedule alone decides about this one.
+    pub fn release(&mut self, kept: &Kept) {
+        self.notes.held.remove(&kept.batch);
     }
 
     /// Returns those that the schedule has dropped. While one that stays lacks a file, any older one may have the last
@@ -178,10 +159,9 @@ impl Head {
         let all = self.by_age();
         let mut kept =
             are_kept(&Vec::from_iter(all.iter().map(|it| &it.taken)), &self.keep, source);
-        // The next copy begins with the tree of the last.
-        let last = self.snapshots.last().map(|it| it.batch);
+        let tip = self.tip().map(|it| it.batch);
         for (it, is_kept) in all.iter().zip(&mut kept) {
-            *is_kept |= self.is_held(it) || Some(it.batch) == last;
+            *is_kept |= self.is_held(it) || Some(it.batch) == tip;
         }
         let lacking = all.iter().zip(&kept).rposition(|(it, kept)| *kept && self.falls_short(it));
         let dropped = all.iter().zip(kept).skip(lacking.unwrap_or(0)).filter(|it| !it.1);
@@ -303,7 +283,7 @@ mod tests {
     }
 
     #[test]
-    fn l3311_what_a_source_that_has_gone_back_lacks_stays_until_it_is_given_up() {
+    fn l3311_what_a_source_that_has_gone_back_lacks_stays_until_it_is_released() {
         let mut head = daily_head();
         [own(1), taken("final", 2), own(3)].iter().for_each(|it| copy_lacking(&mut head, it, &[]));
         let source = [own(1), Taken { era: Era(2), ..own(9) }];
@@ -313,7 +293,38 @@ mod tests {
         let mut head = Head::unseal(&head.seal()).unwrap();
         assert!(!head.has_gone_back(&source));
         assert_eq!(head.expire(&source), [own(1)]);
-        head.give_up(&head.snapshots[0].clone());
+        head.release(&head.snapshots[0].clone());
         assert_eq!(head.expire(&source), [taken("final", 2)]);
+    }
+
+    #[test]
+    fn l4529_a_source_that_has_a_replaced_snapshot_again_has_gone_back() {
+        let mut head = daily_head();
+        copy_lacking(&mut head, &own(3), &[]);
+        assert!(head.has_gone_back(&[own(1)]));
+        assert!(!head.has_gone_back(&[own(1), own(3)]) && !head.has_gone_back(&[taken("old", 1)]));
+    }
+
+    #[test]
+    fn p4524_an_unmarked_snapshot_of_its_own_is_still_spent_after_a_marked_one_is_copied() {
+        let (mut head, source) = (empty_head(), [taken("mirror-00000abc-1", 1), own(2)]);
+        copy_lacking(&mut head, &source[0], &[7]);
+        let first_run = Own::new(&head, "here", &source);
+        copy_lacking(&mut head, &source[1], &[]);
+        first_run.note_in(&mut head);
+        copy_lacking(&mut head, &source[0], &[]);
+        let head = Head::unseal(&head.seal()).unwrap();
+        assert_eq!(head.spent(&source, &Own::new(&head, "here", &source), &[]), [&source[0]]);
+    }
+
+    /// Nothing tells the other mirror's snapshot from a person's that release 0.3.0 has passed over.
+    #[test]
+    fn p4527_an_unmarked_snapshot_of_another_mirror_is_not_owed() {
+        let (mut head, source) = (empty_head(), [taken("mirror-1a2b3c4d-1", 1), own(2)]);
+        copy_lacking(&mut head, &source[1], &[]);
+        let owed = head.owed(&source, &Own::new(&head, "here", &source), &[]);
+        baton_known_bugs::expect_failure("P4527", "is owed", || {
+            assert!(owed.is_empty(), "{owed:?} is owed");
+        });
     }
 }

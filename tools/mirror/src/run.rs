@@ -37,8 +37,10 @@ pub struct Options {
     pub place: String,
     /// The mirror that must be there. Only without one is a mirror begun in an empty store.
     pub id: Option<u32>,
-    /// An operator gives these up: they may lack files, and they expire as any other.
+    /// An operator gives these up: they may lack files.
     pub given_up: Vec<Kept>,
+    /// An operator ends the holds of these.
+    pub released: Vec<Kept>,
     /// Replaces the mirror's schedule.
     pub keep: Option<Schedule>,
     /// Otherwise it copies only the snapshots that others take.
@@ -93,7 +95,7 @@ pub struct Run<'a> {
 impl Mirror {
     /// Takes the head from whichever run has it. `now` is noted in a mirror that is new.
     pub async fn claim(&self, now: Timestamp) -> Result<Run<'_>> {
-        let Options { source, keep, is_adopted, id, place, given_up, .. } = &self.options;
+        let Options { source, keep, is_adopted, id, place, given_up, released, .. } = &self.options;
         loop {
             let (mut head, version) = match self.vault.head_and_version().await? {
                 Some((head, version)) => (head, Some(version)),
@@ -124,10 +126,11 @@ impl Mirror {
                 }
             );
             let snapshots = self.snapshots().await?;
-            if its != source {
+            if its != source || head.has_gone_back(&snapshots) {
                 head.hold(&snapshots);
             }
             given_up.iter().for_each(|it| head.give_up(it));
+            released.iter().for_each(|it| head.release(it));
             head.source = source.clone();
             head.keep = keep.clone().unwrap_or(head.keep);
             head.claim(fastrand::u64(..));
@@ -183,10 +186,21 @@ impl Run<'_> {
         if let Some(batch) = self.unnamed {
             drop(garbage::collect(&self.mirror.vault, &Garbage::Batch(batch)).await);
         }
+        if error.is::<Full>()
+            && let Err(why) = self.note_what_is_missing().await
+            && !why.is::<Superseded>()
+        {
+            return Err(error.context(format!("it cannot note what it misses ({why:#})")));
+        }
         match self.is_superseded().await {
             Ok(true) => bail!(Superseded),
             _ => Err(error),
         }
+    }
+
+    async fn note_what_is_missing(&mut self) -> Result<()> {
+        self.head.notes.missing = self.head.owed(&self.mirror.snapshots().await?, &self.own, &[]);
+        self.swap().await
     }
 
     async fn bring_up_to_date(&mut self) -> Result<()> {
@@ -231,13 +245,14 @@ impl Run<'_> {
         bail!("it has taken {TAKES} snapshots, and each was deleted before it could be copied")
     }
 
-    async fn delete_spent(&self) -> Result<()> {
+    async fn delete_spent(&mut self) -> Result<()> {
         let Mirror { client, options, .. } = self.mirror;
         for spent in self.head.spent(&self.mirror.snapshots().await?, &self.own, &self.unfit) {
             match client.delete_snapshot(options.source.volume, spent.name.clone()).await {
                 Err(error) if error.is_not_found() => {}
                 deleted => deleted.with_context(|| format!("cannot delete @{}", spent.name))?,
             }
+            self.own.forget(spent);
         }
         Ok(())
     }
@@ -330,7 +345,7 @@ impl Run<'_> {
     async fn copy(&mut self, source: &[Taken]) -> Result<()> {
         let Mirror { client, vault, progress, .. } = self.mirror;
         let unfinished = self.head.unfinished.clone().expect("one was chosen");
-        let newest = self.head.snapshots.last().filter(|_| unfinished.is_incremental);
+        let newest = self.head.tip().filter(|_| unfinished.is_incremental);
         let base = newest.zip(self.head.base(source)).map(|(it, era)| Base { era, root: it.root });
         let lost = Vec::from_iter(newest.into_iter().flat_map(|it| &it.lost.files).copied());
         let era = unfinished.taken.era;
@@ -376,6 +391,7 @@ impl Run<'_> {
 
     async fn swap(&mut self) -> Result<()> {
         self.unnamed = None;
+        self.own.note_in(&mut self.head);
         let swapped = self.mirror.vault.swap(&self.head, Some(self.version.clone())).await?;
         self.version = swapped.ok_or(Superseded)?;
         *self.mirror.progress.head.lock() = Some(self.head.clone());

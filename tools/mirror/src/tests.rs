@@ -156,7 +156,7 @@ async fn the_store_has_exactly_the_objects_of_the_snapshots_that_are_kept() {
             reachable(&vault, kept.root, &mut needed).await;
         }
         let found = Verified::default();
-        verify(&vault, &head.snapshots, &found).await.unwrap();
+        verify(&vault, &head.with_first_batches(), &found).await.unwrap();
         assert_eq!(
             (found.objects.into_inner(), found.broken.into_inner()),
             (needed.len() as u64, 0)
@@ -168,4 +168,63 @@ async fn the_store_has_exactly_the_objects_of_the_snapshots_that_are_kept() {
         assert_eq!(stored, needed, "{era}");
     }
     assert!(expired > 5 && tallest >= 2, "{expired} {tallest}");
+}
+
+/// Old snapshots are copied late or again, such copies are abandoned, and the stems of forks expire.
+#[tokio::test]
+async fn h4532_a_late_copy_leaves_the_end_of_the_chain_alone_and_no_object_is_lost_or_left() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let store: Arc<dyn Store> =
+        baton_store::create(directory.path().to_str().unwrap()).await.unwrap();
+    let (mut dice, mut head) = (fastrand::Rng::with_seed(1), empty_head());
+    let mut models = BTreeMap::from([(None, Model::new())]);
+    let (mut newest, mut lone_stems) = (0, 0);
+    head.claim(1);
+    for _ in 0..120 {
+        let era = if dice.bool() { newest + 2 } else { dice.u32(newest.max(8) - 8..=newest) };
+        let (name, at) = (Name::new(era.to_string()).unwrap(), Timestamp(era.into()));
+        let taken = Taken { name, era: Era(era), at, is_scheduled: true, unflushed: 0 };
+        let source = Vec::from_iter(head.unfinished.iter().map(|it| it.taken.clone()));
+        assert!(head.choose(if dice.bool() { &source } else { &[] }, &[taken]));
+        let (vault, begun) = (Vault::new(store.clone()), head.unfinished.clone().unwrap());
+        let batch = Batch::new(vault.clone(), head.batch);
+        let mut model = models[&begun.root.map(|it| it.address.key())].clone();
+        let updates = random_updates(&mut dice, &batch, &mut model).await;
+        let root = Tree { vault: &vault, root: begun.root }.updated(&batch, updates).await.unwrap();
+        models.insert(Some(root.address.key()), model);
+        head.advance(root, (dice.u8(..3) == 0).then_some(Position::Directory { home: Id::ROOT }));
+        if head.unfinished.is_none() {
+            newest = newest.max(begun.taken.era.0);
+            assert_eq!(head.tip().unwrap().taken.era.0, newest);
+        }
+        let at = dice.usize(..6);
+        if head.snapshots.get(at).is_some_and(|it| Some(it) != head.tip()) {
+            head.remove(at);
+        }
+        head = Head::unseal(&head.seal()).unwrap();
+        let garbage = std::mem::take(&mut head.garbage);
+        for garbage in garbage.iter().chain(&garbage) {
+            garbage::collect(&Vault::new(store.clone()), garbage).await.unwrap();
+        }
+
+        let (vault, mut needed) = (Vault::new(store.clone()), BTreeSet::new());
+        for (kept, first_batch) in head.with_first_batches() {
+            let mut own = BTreeSet::new();
+            reachable(&vault, kept.root, &mut own).await;
+            let batch = |key: &str| u64::from_str_radix(&key[6..key.find('.').unwrap()], 16);
+            assert!(own.difference(&needed).all(|it| batch(it).unwrap() >= first_batch));
+            needed.extend(own);
+        }
+        let (kept, stems) = (needed.len(), head.notes.forks.values().chain(&head.notes.forking));
+        for stem in stems {
+            reachable(&vault, stem.root, &mut needed).await;
+        }
+        lone_stems += usize::from(needed.len() > kept);
+        if let Some(root) = head.unfinished.as_ref().and_then(|it| it.root) {
+            reachable(&vault, root, &mut needed).await;
+        }
+        let stored: BTreeSet<_> = store.list("").map_ok(|it| it.key).try_collect().await.unwrap();
+        assert_eq!(stored, needed);
+    }
+    assert!(lone_stems > 10, "{lone_stems}");
 }

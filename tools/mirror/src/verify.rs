@@ -33,13 +33,11 @@ struct Check<'a> {
     reads: Semaphore,
 }
 
-/// The snapshots are in the head's order. An object that several have is read once.
-pub async fn verify(vault: &Vault, snapshots: &[Kept], found: &Verified) -> Result<()> {
-    let mut first_batch = 0;
-    for snapshot in snapshots {
+/// Of each snapshot it reads the objects from that batch on.
+pub async fn verify(vault: &Vault, snapshots: &[(&Kept, u64)], found: &Verified) -> Result<()> {
+    for &(snapshot, first_batch) in snapshots {
         let check = Check { vault, first_batch, snapshot, found, reads: Semaphore::new(READS) };
         check.node(snapshot.root).await?;
-        first_batch = snapshot.batch + 1;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_mirror::{Head, Kept, Vault};
 
 use super::place::Place;
@@ -43,12 +43,37 @@ fn readings(typed: &str) -> Vec<Reading> {
     typed.rmatch_indices('@').take(READINGS_MAX).map(split).chain([whole]).collect()
 }
 
-/// By its name, or by the time that `restore --list` shows.
-pub fn snapshot_called<'a>(head: &'a Head, name: &str) -> Result<&'a Kept> {
-    let is_it =
-        |it: &&Kept| name.as_bytes() == it.taken.name.as_bytes() || name == time(it.taken.at);
-    let found = head.by_age().into_iter().rfind(is_it);
-    found.with_context(|| format!("it has no snapshot {name}; `baton restore --list` shows them"))
+/// By its name, or by the time that `restore --list` shows. Oldest first, and at least one.
+fn snapshots_called<'a>(head: &'a Head, name: &str) -> Result<Vec<&'a Kept>> {
+    let mut found = head.by_age();
+    found.retain(|it| name.as_bytes() == it.taken.name.as_bytes() || name == time(it.taken.at));
+    ensure!(!found.is_empty(), "it has no snapshot {name}; `baton restore --list` shows them");
+    Ok(found)
+}
+
+/// Those that an option names, among the ones that it would change.
+pub fn chosen(
+    head: &Head,
+    names: &[String],
+    is_changed: fn(&Head, &Kept) -> bool,
+) -> Result<Vec<Kept>> {
+    let mut all = Vec::new();
+    for name in names {
+        let mut found = match name.as_str() {
+            "all" => head.by_age(),
+            name => snapshots_called(head, name.trim_start_matches('@'))?,
+        };
+        found.retain(|it| is_changed(head, it));
+        let mut times = Vec::from_iter(found.iter().map(|it| time(it.taken.at)));
+        times.dedup();
+        ensure!(
+            name == "all" || times.len() < 2,
+            "{name} could mean several snapshots; give the time of one: {}",
+            times.join(", ")
+        );
+        all.extend(found.into_iter().cloned());
+    }
+    Ok(all)
 }
 
 impl Address {
@@ -74,8 +99,8 @@ impl Address {
 
     async fn at(Reading { url, snapshot, path }: &Reading) -> Result<Option<Address>> {
         let Some((vault, head)) = Place::parse(url)?.find().await? else { return Ok(None) };
-        let snapshot =
-            snapshot.as_ref().map(|it| snapshot_called(&head, it).cloned()).transpose()?;
+        let snapshot = snapshot.as_ref().map(|it| snapshots_called(&head, it)).transpose()?;
+        let snapshot = snapshot.and_then(|mut it| it.pop().cloned());
         Ok(Some(Address { url: url.clone(), vault, head, snapshot, path: path.clone() }))
     }
 }

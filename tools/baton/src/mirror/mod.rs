@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_client::{Client, RealHost};
-use baton_mirror::{Head, Kept, Mark, Mirror, Options, Progress, Source, Taken, Vault};
+use baton_mirror::{
+    Head, Kept, Mark, Mirror, Options, Progress, Source, Taken, Vault, unmarked_taker,
+};
 use baton_net::problems::Problem;
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::snapshot::{Keep, Schedule};
@@ -60,9 +62,12 @@ pub struct Args {
     /// Once: another mirror of the volume has been at this URL, and this one is meant to follow it
     #[arg(long)]
     new: bool,
-    /// Once: let a snapshot of the mirror lack files, and expire although the volume has lost it. `all` is every one
+    /// Once: accept that a snapshot of the mirror lacks files. `all` is every one
     #[arg(long, value_name = "SNAPSHOT", conflicts_with = "every")]
     give_up: Vec<String>,
+    /// Once: let a snapshot expire that the mirror holds because the volume has lost it. `all` is every one
+    #[arg(long, value_name = "SNAPSHOT", conflicts_with = "every")]
+    release: Vec<String>,
     /// Read the data through the servers, as a machine without the store's keys must. With gateways it needs none
     #[arg(long)]
     keyless: bool,
@@ -113,7 +118,7 @@ struct Report {
     changed: u64,
     /// How many files its snapshots lack, because the volume had lost their bytes. At most 256 of each are counted.
     lost_files: usize,
-    /// How many snapshots stay until they are given up, because the volume has gone back to a state without them.
+    /// How many snapshots stay until they are released, because the volume has gone back to a state without them.
     held: usize,
     bytes_written: u64,
     objects_deleted: u64,
@@ -206,11 +211,16 @@ impl Job<'_> {
         let Job { args, place, source, status, .. } = self;
         let last = status.progress.lock().head.lock().clone();
         let (vault, found) = self.open(&client, last.as_ref()).await?;
+        let chosen = |names: &[String], is_changed: fn(&Head, &Kept) -> bool| match &found {
+            Some(head) => address::chosen(head, names, is_changed),
+            None => Ok(Vec::new()),
+        };
         let options = Options {
             source: source.clone(),
             place: place.url.clone(),
             id: found.as_ref().map(|it| it.id),
-            given_up: found.as_ref().map_or(Ok(Vec::new()), |it| given_up(it, &args.give_up))?,
+            given_up: chosen(&args.give_up, Head::falls_short)?,
+            released: chosen(&args.release, Head::is_held)?,
             keep: args.keep.clone(),
             takes_snapshots: !args.no_snapshot,
             is_adopted: args.adopted,
@@ -219,9 +229,7 @@ impl Job<'_> {
         *status.progress.lock() = progress.clone();
         let mirror = Mirror { client, vault, options, progress };
         let run = mirror.claim(clock::wall()).await?;
-        if !place.remembered(source).contains(&run.mirror_id()) {
-            self.meet(run.mirror_id());
-        }
+        self.meet(run.mirror_id());
         let done = tokio::select! {
             outcome = run.finish() => outcome?,
             never = show_progress(&mirror) => never,
@@ -239,21 +247,38 @@ impl Job<'_> {
         place.check_that_it_outlives(source)?;
         let snapshots = client.snapshots(source.volume).await?.0;
         let marks = snapshots.iter().filter_map(|it| Mark::of(&it.name));
-        let mut known = place.remembered(source);
+        // Release 0.3.0 made no marks, so one of its mirrors may have been at any place.
+        let mut unplaced = Vec::from_iter(
+            snapshots.iter().filter_map(|it| Some((unmarked_taker(&it.name)?, &it.name))),
+        );
+        unplaced.retain(|(id, _)| marks.clone().all(|it| it.id != *id));
+        let top = client.stat(source.volume).await?.value.ctime;
+        let since = snapshots.iter().map(|it| it.taken).fold(top, Timestamp::min);
+        let mut known = place.remembered(source, since);
         known.extend(
             marks.filter(|it| it.is_for(&place.url)).map(|it| it.id).chain(last.map(|it| it.id)),
         );
         let (found, is_new) = (place.find().await?, args.new && last.is_none());
         let is_known = found.as_ref().is_some_and(|(_, it)| known.contains(&it.id));
         ensure!(!(is_new && is_known), "its mirror is not new any more, so leave --new out");
+        let is_unplaced = |head: &Head| unplaced.iter().any(|it| it.0 == head.id);
+        let is_known = is_known || found.as_ref().is_some_and(|(_, it)| is_unplaced(it));
         ensure!(
             is_new || is_known || known.is_empty(),
             "the mirror that was there has gone; mount its disk or put it back, or else run this once with --new"
         );
         ensure!(
-            found.is_some() || is_new || !args.adopted && args.give_up.is_empty(),
+            found.is_some()
+                || is_new
+                || !args.adopted && args.give_up.is_empty() && args.release.is_empty(),
             "no mirror is there to go on with; mount its disk, or check the URL"
         );
+        if let Some((_, name)) = unplaced.last().filter(|_| found.is_none() && !is_new) {
+            bail!(
+                "no mirror is there, and @{name} tells of one that release 0.3.0 has made, perhaps there; mount its \
+                 disk, or else run this once with --new"
+            );
+        }
         if last.is_none() {
             place.check_that_swaps_are_atomic().await?;
         }
@@ -263,33 +288,25 @@ impl Job<'_> {
         })
     }
 
-    /// This machine has not had that mirror at this place before.
+    /// Notes the mirror on this machine, and closes it the first time.
     fn meet(&self, id: u32) {
-        let Job { args, place, source, .. } = self;
-        if let Err(error) = place.close() {
+        let Job { place, source, .. } = self;
+        if !place.has_had(source, id)
+            && let Err(error) = place.close()
+        {
             tracing::warn!(
                 "other users may read all files of /{} in {}: {error}",
                 source.name,
                 place.url
             );
         }
-        if let Err(error) = place.remember(source, id)
-            && args.no_snapshot
-        {
+        if let Err(error) = place.remember(source, id) {
             tracing::warn!(
-                "a later run will not notice if the mirror has gone, since this machine cannot note it ({error}); \
+                "a later run may not notice if the mirror has gone, since this machine cannot note it ({error}); \
                  name a directory for that in STATE_DIRECTORY"
             );
         }
     }
-}
-
-fn given_up(head: &Head, names: &[String]) -> Result<Vec<Kept>> {
-    if names.iter().any(|it| it == "all") {
-        return Ok(head.snapshots.clone());
-    }
-    let called = |it: &String| address::snapshot_called(head, it.trim_start_matches('@')).cloned();
-    names.iter().map(called).collect()
 }
 
 /// Reports a run that has come to its end, and fails unless the mirror is whole.
@@ -327,7 +344,7 @@ fn conclude(
             if id.is_none() { format!(" It is a new mirror, at {place}.") } else { String::new() };
         let held = match report.held {
             0 => String::new(),
-            held => format!(" It holds {held} that the volume has lost, until they are given up."),
+            held => format!(" It holds {held} that the volume has lost, until they are released."),
         };
         format!(
             "Copied {} of /{}, with {} in {}, in {:.1} s. The mirror has {} up to {}, and has dropped {}.{begun}{held}",

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_fuse::Identity;
 use baton_mirror::{Head, Source, Vault};
-use baton_protocol::{Entry, Id, Ino};
+use baton_protocol::{Entry, Id, Ino, Timestamp};
 
 use crate::landing;
 use crate::server::usual_state_dir;
@@ -116,21 +116,38 @@ impl Place {
         Ok(())
     }
 
-    /// A directory on this machine, with an empty file for each mirror of the volume that has been here.
+    /// A directory on this machine. For each mirror that has been here it has an empty file `MIRROR-FILE_SYSTEM`, whose
+    /// time is that of its last run.
     fn record(&self, source: &Source) -> PathBuf {
-        let key = format!("{} {} {}", source.file_system, source.volume, self.url);
+        let key = format!("{} {} {}", source.volume, source.name, self.url);
         usual_state_dir().join("mirrors").join(&blake3::hash(key.as_bytes()).to_hex()[..32])
     }
 
-    pub fn remembered(&self, source: &Source) -> BTreeSet<u32> {
-        let files = fs::read_dir(self.record(source)).into_iter().flatten().flatten();
-        files.filter_map(|it| u32::from_str_radix(it.file_name().to_str()?, 16).ok()).collect()
+    /// An adoption gives a file system another id. So the mirror of another counts too, if the volume was there before
+    /// its last run. `since` is the earliest time that the volume is known to have been there.
+    pub fn remembered(&self, source: &Source, since: Timestamp) -> BTreeSet<u32> {
+        let ours = |file: fs::DirEntry| {
+            let (name, ran) = (file.file_name(), file.metadata().ok()?);
+            let (id, file_system) = name.to_str()?.split_once('-')?;
+            let is_ours = u64::from_str_radix(file_system, 16).ok()? == source.file_system
+                || since.0 <= ran.mtime().saturating_mul(1_000_000_000) + ran.mtime_nsec();
+            u32::from_str_radix(id, 16).ok().filter(|_| is_ours)
+        };
+        fs::read_dir(self.record(source)).into_iter().flatten().flatten().filter_map(ours).collect()
+    }
+
+    fn note(&self, source: &Source, id: u32) -> PathBuf {
+        self.record(source).join(format!("{id:08x}-{:x}", source.file_system))
+    }
+
+    pub fn has_had(&self, source: &Source, id: u32) -> bool {
+        self.note(source, id).exists()
     }
 
     pub fn remember(&self, source: &Source, id: u32) -> io::Result<()> {
         let record = self.record(source);
         fs::create_dir_all(&record)?;
-        File::create(record.join(format!("{id:08x}")))?.sync_all()?;
+        File::create(self.note(source, id))?.sync_all()?;
         File::open(record)?.sync_all()
     }
 }

@@ -76,13 +76,13 @@ pub async fn run(args: Args) -> Result<()> {
     let snapshot = snapshot
         .with_context(|| format!("{url} has no whole snapshot yet; let `baton mirror` finish"))?;
     let (read, shortfalls) = if args.verify && named.is_none() {
-        (&head.snapshots[..], head.shortfalls())
+        (head.with_first_batches(), head.shortfalls())
     } else {
         let lacking = (!snapshot.is_whole()).then_some(Shortfall::Lacking(snapshot));
-        (std::slice::from_ref(snapshot), Vec::from_iter(lacking))
+        (vec![(snapshot, 0)], Vec::from_iter(lacking))
     };
     let outcome = match &args.path {
-        None => verify(&vault, read, &shortfalls, &args.copying.output).await,
+        None => verify(&vault, &read, &shortfalls, &args.copying.output).await,
         Some(path) => {
             let (image, only) = (Image::new(vault.clone(), snapshot), args.only.unwrap_or(inside));
             let shown = PathBuf::from(format!("{}@{}", head.source.name, snapshot.taken.name));
@@ -108,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     if outcome.is_err()
         && let Ok(Some(now)) = vault.head().await
-        && let Some(gone) = read.iter().find(|it| !now.snapshots.contains(it))
+        && let Some((gone, _)) = read.iter().find(|it| !now.snapshots.contains(it.0))
     {
         bail!(
             "the mirror has dropped or mended @{} meanwhile, which explains any object that is missing",
@@ -135,12 +135,10 @@ fn list(head: &Head, output: &Output) {
         json!({ "volume": volume, "snapshots": snapshots, "keep": keep, "unfinished": unfinished });
     output.print(&report, || {
         let rows = head.by_age().into_iter().map(|kept @ Kept { taken: it, .. }| {
-            let held = || head.is_held(kept).then(|| "It stays until it is given up.".into());
-            [
-                it.name.to_string(),
-                time(it.at),
-                lack(kept).or_else(held).unwrap_or_else(|| snapshot::note(it.unflushed)),
-            ]
+            let held = head.is_held(kept).then(|| "It stays until it is released.".into());
+            let notes = Vec::from_iter(lack(kept).into_iter().chain(held)).join(" ");
+            let notes = if notes.is_empty() { snapshot::note(it.unflushed) } else { notes };
+            [it.name.to_string(), time(it.at), notes]
         });
         let unfinished = unfinished.map(|it| format!(" Its copy of {it} is not finished."));
         let listed = table(["SNAPSHOT", "TAKEN", ""], rows);
@@ -150,7 +148,7 @@ fn list(head: &Head, output: &Output) {
 
 async fn verify(
     vault: &Vault,
-    snapshots: &[Kept],
+    snapshots: &[(&Kept, u64)],
     shortfalls: &[Shortfall<'_>],
     output: &Output,
 ) -> Result<()> {
@@ -169,7 +167,7 @@ async fn verify(
     outcome?;
     let (objects, broken) = (found.objects.into_inner(), found.broken.into_inner());
     let (mut faults, read) = (found.faults.into_inner(), vault.bytes_read.load(Relaxed));
-    faults.extend(snapshots.iter().filter_map(lack));
+    faults.extend(snapshots.iter().filter_map(|it| lack(it.0)));
     let missing = shortfalls.iter().filter(|it| matches!(it, Shortfall::Missing(_)));
     faults.extend(missing.map(|it| format!("{}.", verdict::describe(it))));
     let report = json!({
