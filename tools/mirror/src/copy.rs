@@ -15,7 +15,7 @@ use crate::format::{Item, Link, Position};
 use crate::run::Progress;
 use crate::tree::Tree;
 use crate::update::Updates;
-use crate::vault::Batch;
+use crate::vault::{Batch, Full};
 use crate::walk::{Portion, Window};
 use crate::window::Draft;
 
@@ -76,7 +76,23 @@ impl Copier {
         root: Option<Link>,
         until: Instant,
     ) -> Result<Filled> {
-        let (mut filled, mut bytes, mut copies) = (Filled::default(), 0, JoinSet::new());
+        let mut copies = JoinSet::new();
+        let outcome = self.fill_by(&mut copies, batch, root, until).await;
+        // Writes that are under way can take even the room that a store keeps for the head.
+        if outcome.as_ref().is_err_and(|it| it.is::<Full>()) {
+            while copies.join_next().await.is_some() {}
+        }
+        outcome
+    }
+
+    async fn fill_by(
+        &mut self,
+        copies: &mut JoinSet<Result<Copied>>,
+        batch: &Arc<Batch>,
+        root: Option<Link>,
+        until: Instant,
+    ) -> Result<Filled> {
+        let (mut filled, mut bytes) = (Filled::default(), 0);
         while let Some(portion) = match self.held.take() {
             None => self.portions.recv().await,
             held => held,

@@ -182,10 +182,7 @@ impl Run<'_> {
     /// Does all that it can. Whether the mirror is then whole, [`Head::shortfalls`] tells.
     pub async fn finish(mut self) -> Result<Report> {
         let Err(error) = self.bring_up_to_date().await else { return Ok(self.report) };
-        // A successor sweeps this batch too, but may have done so before its last objects were written.
-        if let Some(batch) = self.unnamed {
-            drop(garbage::collect(&self.mirror.vault, &Garbage::Batch(batch)).await);
-        }
+        self.free_the_unnamed().await;
         if error.is::<Full>()
             && let Err(why) = self.note_what_is_missing().await
             && !why.is::<Superseded>()
@@ -195,6 +192,13 @@ impl Run<'_> {
         match self.is_superseded().await {
             Ok(true) => bail!(Superseded),
             _ => Err(error),
+        }
+    }
+
+    /// A later swap calls that batch garbage too. But it may need the room, or may have come before the last writes.
+    async fn free_the_unnamed(&self) {
+        if let Some(batch) = self.unnamed {
+            drop(garbage::collect(&self.mirror.vault, &Garbage::Batch(batch)).await);
         }
     }
 
@@ -272,6 +276,7 @@ impl Run<'_> {
 
     /// Also frees what the present batch has written, and all other garbage.
     async fn begin_another_batch(&mut self) -> Result<()> {
+        self.free_the_unnamed().await;
         self.head.claim(fastrand::u64(..));
         self.swap().await?;
         self.collect().await
