@@ -30,3 +30,6 @@ We expected that `fallocate` would take in a store beyond the file's end, since 
 
 ## Tests
 `testing/cases/copies/rules.py`. On `48cf456b` the cases of L3201 and L4401 fail, and so does `call_after_a_seek_to_the_end_hides_a_loss`.
+
+## A bug that the fix caused (P4541)
+An independent test of the fix found that a synchronous copy could no longer continue an incomplete file. Its first attempt, by the store, landed nothing and synced all the same, before the descriptor counted as an appender's. An attempt that lands nothing now does nothing more. The same test pointed out that the position after a seek should move only once the sync has succeeded too.

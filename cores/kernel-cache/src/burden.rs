@@ -11,10 +11,15 @@ use baton_protocol::{LARGE_FILE, Leases};
 use rustc_hash::FxHashMap;
 
 use crate::node_id::NodeId;
+use crate::pages::Share;
 
 /// Both are about twice what `journal/tethers.md` has measured. More cores do not make one file's drop faster.
 const GIB_TAKES: Duration = Duration::from_millis(500);
 const FILE_TAKES: Duration = Duration::from_micros(6);
+/// A drop also unmaps each page from every process. So many more of those take as long again.
+const MAPPERS_TO_DOUBLE: u128 = 12;
+/// A file with fewer bytes cached loses them instead, so that no writer of a small file waits a write lease.
+const TETHERED_BYTES_MIN: u64 = 4 << 20;
 
 /// For how long a file's writers wait for this mount if it falls silent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,14 +46,28 @@ pub enum Weight {
 #[derive(Clone, Copy, Default)]
 struct Load {
     bytes: u128,
+    /// The same for each handle beyond a file's first. No memory bounds these.
+    again: u128,
     files: u32,
+}
+
+impl Load {
+    fn add(&mut self, Share { bytes, handles }: Share) {
+        self.bytes += u128::from(bytes);
+        self.again += u128::from(bytes) * u128::from(handles.saturating_sub(1));
+    }
+
+    fn subtract(&mut self, Share { bytes, handles }: Share) {
+        self.bytes -= u128::from(bytes);
+        self.again -= u128::from(bytes) * u128::from(handles.saturating_sub(1));
+    }
 }
 
 pub struct Burden {
     leases: Leases,
     /// The kernel has no more bytes than this, whatever it has been given.
     memory: u64,
-    files: FxHashMap<NodeId, (Term, u64)>,
+    files: FxHashMap<NodeId, (Term, Share)>,
     loads: [Load; 3],
 }
 
@@ -57,25 +76,30 @@ impl Burden {
         Burden { leases, memory, files: FxHashMap::default(), loads: Default::default() }
     }
 
-    /// The kernel may have so many bytes of the file. It has none to count once the file is closed.
-    pub fn set(&mut self, node: NodeId, term: Term, bytes: u64) {
-        if let Some((term, bytes)) = self.files.remove(&node) {
-            let load = &mut self.loads[term as usize];
-            (load.bytes, load.files) = (load.bytes - u128::from(bytes), load.files - 1);
+    /// A file has nothing to count once it is closed.
+    pub fn set(&mut self, node: NodeId, term: Term, share: Share) {
+        if let Some((term, share)) = self.files.remove(&node) {
+            self.loads[term as usize].subtract(share);
+            self.loads[term as usize].files -= 1;
         }
-        if bytes > 0 {
-            let load = &mut self.loads[term as usize];
-            (load.bytes, load.files) = (load.bytes + u128::from(bytes), load.files + 1);
-            self.files.insert(node, (term, bytes));
+        if share.bytes > 0 {
+            self.loads[term as usize].add(share);
+            self.loads[term as usize].files += 1;
+            self.files.insert(node, (term, share));
         }
+    }
+
+    pub fn is_worth_a_tether(&self, node: NodeId) -> bool {
+        self.files.get(&node).is_some_and(|(_, it)| it.bytes >= TETHERED_BYTES_MIN)
     }
 
     pub fn files_of(&self, term: Term) -> Vec<NodeId> {
         self.files.iter().filter(|(_, it)| it.0 == term).map(|(node, _)| *node).collect()
     }
 
-    fn time_for(&self, Load { bytes, files }: Load) -> Duration {
-        let gib = bytes.min(self.memory.into()) as f64 / f64::from(1 << 30);
+    fn time_for(&self, Load { bytes, again, files }: Load) -> Duration {
+        let bytes = bytes.min(self.memory.into()) + again / MAPPERS_TO_DOUBLE;
+        let gib = bytes as f64 / f64::from(1 << 30);
         GIB_TAKES.mul_f64(gib) + FILE_TAKES * files
     }
 
@@ -83,6 +107,7 @@ impl Burden {
         let loads = terms.iter().map(|it| self.loads[*it as usize]);
         loads.fold(Load::default(), |sum, it| Load {
             bytes: sum.bytes + it.bytes,
+            again: sum.again + it.again,
             files: sum.files + it.files,
         })
     }
@@ -135,14 +160,18 @@ impl Burden {
             return surplus;
         }
         let mut files = Vec::from_iter(self.files.iter().filter(|(_, it)| terms.contains(&it.0)));
-        files.sort_unstable_by_key(|(node, (_, bytes))| (Reverse(*bytes), node.0));
-        for (&node, &(_, bytes)) in files {
+        files.sort_unstable_by_key(|(node, (_, it))| {
+            let handles = u128::from(it.handles.max(1));
+            (Reverse(u128::from(it.bytes) * (MAPPERS_TO_DOUBLE + handles - 1)), node.0)
+        });
+        for (&node, &(_, Share { bytes, handles })) in files {
             let mut taken = 0;
             while taken < bytes && self.is_near(load, terms, 2) {
                 // Whatever is beyond the machine's memory has to go before it makes any difference.
                 let beyond = load.bytes.saturating_sub(self.memory.into());
-                let more = beyond.max(LARGE_FILE.into()).min((bytes - taken).into());
-                (load.bytes, taken) = (load.bytes - more, taken + more as u64);
+                let more = beyond.max(LARGE_FILE.into()).min((bytes - taken).into()) as u64;
+                load.subtract(Share { bytes: more, handles });
+                taken += more;
             }
             if taken == 0 {
                 break;
@@ -164,16 +193,31 @@ mod tests {
         Burden::new(Leases { read: Duration::from_secs(2), write: Duration::from_secs(20) }, memory)
     }
 
+    fn once(bytes: u64) -> Share {
+        Share { bytes, handles: 1 }
+    }
+
+    #[test]
+    fn a_file_weighs_more_with_each_process_that_may_map_it() {
+        let mut burden = burden(128 * GIB);
+        burden.set(NodeId(1), Term::ReadLease, once(GIB / 2));
+        burden.set(NodeId(2), Term::ReadLease, once(GIB / 4));
+        assert_eq!(burden.weight(), Weight::Light);
+        burden.set(NodeId(2), Term::ReadLease, Share { bytes: GIB / 4, handles: 128 });
+        assert_eq!(burden.weight(), Weight::TooGreat);
+        assert!(matches!(burden.too_much_for_a_read_lease()[..], [(NodeId(2), _)]));
+    }
+
     #[test]
     fn many_small_files_need_no_tether_and_a_large_one_beside_them_does() {
         let mut burden = burden(128 * GIB);
-        (1..=50_000).for_each(|it| burden.set(NodeId(it), Term::ReadLease, 16));
+        (1..=50_000).for_each(|it| burden.set(NodeId(it), Term::ReadLease, once(16)));
         assert!(burden.weight() == Weight::Light && burden.lead(Term::ReadLease) > Duration::ZERO);
 
-        burden.set(NodeId(0), Term::ReadLease, 16 * GIB);
+        burden.set(NodeId(0), Term::ReadLease, once(16 * GIB));
         assert_eq!(burden.weight(), Weight::TooGreat);
         assert!(matches!(burden.too_much_for_a_read_lease()[..], [(NodeId(0), _)]));
-        burden.set(NodeId(0), Term::Tethered, 16 * GIB);
+        burden.set(NodeId(0), Term::Tethered, once(16 * GIB));
         assert_eq!(burden.weight(), Weight::Light);
     }
 
@@ -181,14 +225,14 @@ mod tests {
     fn what_a_write_lease_is_too_short_for_must_go_unless_memory_bounds_it() {
         let (mut small, mut large) = (burden(16 * GIB), burden(128 * GIB));
         for burden in [&mut small, &mut large] {
-            burden.set(NodeId(1), Term::Tethered, 512 * GIB);
-            burden.set(NodeId(2), Term::Tethered, 2 * GIB);
+            burden.set(NodeId(1), Term::Tethered, once(512 * GIB));
+            burden.set(NodeId(2), Term::Tethered, once(2 * GIB));
         }
         assert!(small.weight() == Weight::Light && small.too_much_for_a_write_lease().is_empty());
 
         let [(NodeId(1), bytes)] = large.too_much_for_a_write_lease()[..] else { panic!() };
         assert_eq!((512 * GIB - bytes) / GIB, 21);
-        large.set(NodeId(1), Term::Tethered, 512 * GIB - bytes);
+        large.set(NodeId(1), Term::Tethered, once(512 * GIB - bytes));
         assert_eq!(large.weight(), Weight::Light);
     }
 }

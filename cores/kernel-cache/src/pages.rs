@@ -105,6 +105,14 @@ fn is_a_hole(inode: &Inode) -> bool {
     inode.size > 0 && inode.stored == 0
 }
 
+/// What the kernel may have of one file.
+#[derive(Clone, Copy, Default)]
+pub struct Share {
+    pub bytes: u64,
+    /// Each may be another process's mapping.
+    pub handles: u32,
+}
+
 impl Pages {
     pub fn new(inode: &Inode) -> Pages {
         Pages {
@@ -123,6 +131,10 @@ impl Pages {
 
     pub(crate) fn newest_size_and_version(&self) -> (u64, u64) {
         (self.size.newest(), self.size.newest_version())
+    }
+
+    pub fn share(&self) -> Share {
+        Share { bytes: self.cached_bytes(), handles: self.handles }
     }
 
     /// Whether any handle that uses the page cache is open.

@@ -83,3 +83,35 @@ def run_refuses_a_directory_for_what_is_bound_below_it(c):
         ran = subprocess.run(["unshare", "--mount", "sh", "-ec", script], cwd=work, capture_output=True, text=True, timeout=60)
         if ran.returncode != 7:
             return f"with {what} bound below its directory, it ends with {ran.returncode}: {ran.stderr.strip()}"
+
+
+def status_beside_a_crash(c, script, *prefix):
+    """The task writes on mount B, and B then dies. Without a mount of B's in sight, its directory is one of A."""
+    task = begin(".", f"{script}; echo first >&3; echo second >&3; echo; read go", *prefix)
+    stop(c, "mount-1", how=signal.SIGKILL)
+    if (status := end(task)) != 75:
+        return f"the task ends with {status}, though the mount that it has written on has died"
+
+
+def within(folder, script="true"):
+    return "unshare", "--mount", "sh", "-ec", f'cd {folder}; {script}; exec "$@"', "-"
+
+
+@case(*SHORT_LEASE, bug="L4543")
+def run_misses_a_mount_below_its_renamed_directory(c):
+    os.makedirs(c.a + "/draft/out")
+    return status_beside_a_crash(c, f"mv {c.a}/draft {c.a}/job; mount --bind {c.b} {c.a}/job/out; exec 3>out/frame", *within(c.a + "/draft"))
+
+
+@case(*SHORT_LEASE, bug="L4546")
+def run_misses_the_covered_mount_of_its_working_directory(c):
+    covered = within(c.b, f"mount --bind {c.a} {c.b}")
+    assert run(*covered, BATON, "run", ".", "--", "true") == 0
+    return status_beside_a_crash(c, "exec 3>frame", *covered)
+
+
+@case(*SHORT_LEASE, bug="L4542", fails="always")
+def run_misses_a_mount_in_its_tasks_own_namespace(c):
+    os.mkdir(c.a + "/out")
+    script = f"mount --bind {c.b} out; exec 3>out/frame; echo first >&3; echo second >&3; echo; read go"
+    return status_beside_a_crash(c, f"exec unshare --mount sh -ec '{script}'", *within(c.a))

@@ -61,6 +61,16 @@ def copy_of_the_lost_bytes_mends_nothing(c):
         return f"the lost bytes were copied to where they had been, and the file still gives {error}"
 
 
+@case(*SHORT_LEASE, bug="P4541")
+def synchronous_copy_cannot_continue_an_incomplete_file(c):
+    """The store cannot make this copy, since the offsets are not aligned alike."""
+    put(c.a + "/log", b"header\n"), put(c.a + "/segment", NOISE * 2)
+    lose_appends(c, "log")
+    fd = os.open(c.a + "/log", os.O_WRONLY | os.O_DSYNC)
+    if error := error_of(copy, os.open(c.a + "/segment", os.O_RDONLY), fd, 0, os.lseek(fd, 0, os.SEEK_END), 2 * MIB):
+        return f"a copy to the end of a log that lacks a write gives {error}"
+
+
 @case(bug="R4400", promise="D11")
 def fallocate_takes_in_a_store_beyond_the_end(c):
     """The rest of a file's last page can be stored into, and is no part of the file."""

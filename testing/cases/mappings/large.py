@@ -3,7 +3,7 @@
 A drop that is held up stands in for one of tens of GiB, and a short read lease makes a small mapping count as large.
 """
 import contextlib, ctypes, mmap, os, signal
-from harness import case, libc
+from harness import background, case, libc
 from helpers.commands import must
 from helpers.constants import PAGE
 from helpers.files import cached_pages
@@ -134,3 +134,27 @@ def sync_overtakes_a_large_mapping_after_a_move(c):
 def sync_overtakes_a_large_mapping_after_a_takeover(c):
     must(c, "balancer", "off")
     return overtakes_a_silent_mount(c, frozen(c, "mount-1"), lambda: c.signal("server-0", signal.SIGKILL))
+
+
+@case(*LEASES, bug="W4501")
+def sync_overtakes_a_file_that_many_processes_map(c):
+    """One mapping of it would be dropped in time."""
+    fd, pages = mapped_on_b(c, size := 128 << 20)
+    _others = [os.open(c.b + "/shot/cache", os.O_RDONLY) for _ in range(128)]
+    assert wait_until(lambda: pages[::PAGE].count(0) == cached_pages(pages) == size // PAGE, 120)
+    with slow_helpers(c, 10), frozen(c, "mount-1"):
+        write_and_sync(fd, size - 1)
+        if has_its_last_page(pages):
+            return "a silent mount still had the old page of a file that is open 129 times when a sync returned"
+
+
+@case("--read-lease", "1s", "--write-lease", "120s", bug="P4502")
+def silent_reader_of_many_small_files_holds_up_their_writer_for_a_write_lease(c):
+    for number in range(520):
+        os.close(os.open(f"{c.a}/{number}", os.O_WRONLY | os.O_CREAT)), os.truncate(f"{c.a}/{number}", 1 << 20)
+    for number in range(520):
+        os.read(os.open(f"{c.b}/{number}", os.O_RDONLY), 1 << 20)
+    with frozen(c, "mount-1"):
+        (writer := background(lambda: [write_and_sync(os.open(f"{c.a}/{it}", os.O_WRONLY), 0) for it in range(0, 520, 8)])).join(60)
+        if writer.is_alive():
+            return "a frozen reader has held up the writer of a file of 1 MiB for a minute"

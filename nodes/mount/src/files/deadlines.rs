@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Cached, Deputy, HandleId, NodeId, Post};
-use baton_kernel_cache::{Pages, ReadGate, Term};
+use baton_kernel_cache::{Pages, ReadGate, Share, Term};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, LARGE_FILE, Leases, Tick};
 use parking_lot::Mutex;
@@ -114,14 +114,9 @@ impl Files {
         let (deputy, posts) = &mut *posts.lock();
         let id = id.or(posts.get(&node).map(|it| it.id))?;
         let (post, since) = posts.remove(&node).map_or((None, now()), |it| (it.post, it.since));
-        let (size, bytes, is_read, owed_until) = self.caches.pages(node, |it| {
+        let (size, share, is_read, owed_until) = self.caches.pages(node, |it| {
             let has_pages = !it.is_empty() || it.has_transfers();
-            (
-                has_pages.then(|| it.size().newest()),
-                it.cached_bytes(),
-                it.is_open(),
-                it.owed_until(),
-            )
+            (has_pages.then(|| it.size().newest()), it.share(), it.is_open(), it.owed_until())
         });
         let cover = (size.is_some() || is_read).then(|| self.client.cover(id)).flatten();
         let trust = cover.as_ref().filter(|_| is_read).and_then(|cover| {
@@ -148,7 +143,7 @@ impl Files {
 
         let Some(cover) = cover else {
             post.into_iter().for_each(|post| deputy.relieve(post));
-            tethers.count(node, Term::ReadLease, 0);
+            tethers.count(node, Term::ReadLease, Share::default());
             return None;
         };
         let post = post.or_else(|| size.and_then(|_| deputy.post(node)));
@@ -163,13 +158,14 @@ impl Files {
                 (None, Some(_)) => Term::Tethered,
                 (None, None) => Term::ReadLease,
             };
-            let work = tethers.count(node, term, bytes);
+            let work = tethers.count(node, term, share);
             let due = match (lent_until, tethered_until) {
                 (Some(until), _) => end.max(until.earlier_by(work)),
                 (None, Some(until)) => end.min(until.earlier_by(work)),
                 (None, None) => end.earlier_by(work),
             };
-            let cached = |size| Cached { size, bytes, is_urgent: term == Term::ReadLease };
+            let cached =
+                |size| Cached { size, bytes: share.bytes, is_urgent: term == Term::ReadLease };
             is_due = due <= now() + *lead;
             // We may be cut off or slow, and the deputy uses every core.
             let due = match is_due && since + *lead <= now() {

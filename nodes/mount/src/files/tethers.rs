@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_fuse::NodeId;
-use baton_kernel_cache::{Burden, Recall, Term, Weight};
+use baton_kernel_cache::{Burden, Recall, Share, Term, Weight};
 use baton_protocol::{Id, Leases, Tick};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -41,10 +41,10 @@ impl Tethers {
     }
 
     /// See [`Burden::set`]. Returns the file's [lead](Burden::lead).
-    pub fn count(&self, node: NodeId, term: Term, bytes: u64) -> Duration {
+    pub fn count(&self, node: NodeId, term: Term, share: Share) -> Duration {
         let mut burden = self.burden.lock();
         let before = burden.weight();
-        burden.set(node, term, bytes);
+        burden.set(node, term, share);
         if burden.weight() != before {
             self.changed.notify_waiters();
         }
@@ -78,7 +78,8 @@ impl Files {
     pub(super) async fn keep_within_the_burden(&self) {
         let Tethers { burden, changed, are_used, have_ended } = &self.deadlines.tethers;
         let tether = async |node| {
-            if let Some(id) = self.caches.id(node).ok().filter(|_| !have_ended.load(SeqCst)) {
+            let may_be_tethered = !have_ended.load(SeqCst) && burden.lock().is_worth_a_tether(node);
+            if let Some(id) = self.caches.id(node).ok().filter(|_| may_be_tethered) {
                 are_used.store(true, SeqCst);
                 self.client.try_to_tether(id).await;
             }

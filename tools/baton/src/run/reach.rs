@@ -28,7 +28,9 @@ pub struct Doubt {
 pub struct Reach(Arc<Mutex<Mounts>>);
 
 struct Mounts {
+    /// Its path when the task began. The task may rename it.
     dir: PathBuf,
+    top: OwnedFd,
     /// By their ids, which Linux gives to no other mount while we have them open.
     open: BTreeMap<u64, Opened>,
     /// Those to which no path led when the task began.
@@ -41,13 +43,15 @@ struct Mounts {
 struct Opened {
     path: PathBuf,
     file: OwnedFd,
+    /// Its path led to another mount already, as that of a working directory can.
+    is_covered: bool,
 }
 
 impl Reach {
     /// Call it before the task begins.
     pub fn watch(dir: &Path) -> io::Result<Reach> {
         let changes = File::open("/proc/self/mountinfo")?;
-        let mounts = Arc::new(Mutex::new(Mounts::at(std::fs::canonicalize(dir)?)?));
+        let mounts = Arc::new(Mutex::new(Mounts::at(dir)?));
         let watched = mounts.clone();
         std::thread::Builder::new().name("mounts".into()).spawn(move || {
             loop {
@@ -70,12 +74,14 @@ impl Reach {
 }
 
 impl Mounts {
-    fn at(dir: PathBuf) -> io::Result<Mounts> {
+    fn at(given: &Path) -> io::Result<Mounts> {
         // Only for a directory does Linux wake an automounter.
-        let own = Opened { file: open(&dir, OFlags::DIRECTORY)?, path: dir.clone() };
-        let (own_id, table) = (mount_of(&own.file)?, Table::read()?);
+        let top = open(given, OFlags::DIRECTORY)?;
+        let (dir, own_id, table) = (std::fs::canonicalize(given)?, mount_of(&top)?, Table::read()?);
+        let is_covered = mount_of(&open(&dir, OFlags::empty())?)? != own_id;
+        let own = Opened { file: top.try_clone()?, path: dir.clone(), is_covered };
         let (open, hidden, stamps) = Default::default();
-        let mut mounts = Mounts { dir, open, hidden, stamps, doubt: None };
+        let mut mounts = Mounts { dir, top, open, hidden, stamps, doubt: None };
         for mount in mounts.not_yet_open(&table) {
             match Opened::of(mount) {
                 Ok(Some(it)) => _ = mounts.open.insert(mount.id(), it),
@@ -97,7 +103,10 @@ impl Mounts {
     }
 
     fn not_yet_open<'a>(&self, table: &'a Table) -> Vec<&'a Mount> {
-        let below = table.all_ours().filter(|it| it.point().starts_with(&self.dir));
+        let now = std::fs::read_link(link_to(&self.top));
+        let dirs = Vec::from_iter([&self.dir].into_iter().chain(&now));
+        let below =
+            table.all_ours().filter(|it| dirs.iter().any(|dir| it.point().starts_with(dir)));
         below.filter(|it| !self.open.contains_key(&it.id())).collect()
     }
 
@@ -127,7 +136,8 @@ impl Opened {
     /// `None` if its path leads to another.
     fn of(mount: &Mount) -> io::Result<Option<Opened>> {
         let file = open(mount.point(), OFlags::empty())?;
-        Ok((mount_of(&file)? == mount.id()).then(|| Opened { path: mount.point().into(), file }))
+        let (path, is_it) = (mount.point().into(), mount_of(&file)? == mount.id());
+        Ok(is_it.then_some(Opened { path, file, is_covered: false }))
     }
 
     /// A mount that we have met only during the task must never have had a mishap.
@@ -143,6 +153,9 @@ impl Opened {
     /// removed the directory.
     fn stamps(&self) -> io::Result<[Vec<u8>; 2]> {
         let flushed = stamp_of(&self.file, FLUSHED_LOSS_STAMP)?;
+        if self.is_covered {
+            return Ok([flushed.clone(), flushed]);
+        }
         let nearest = self.path.ancestors().find_map(|it| open(it, OFlags::empty()).ok());
         Ok([flushed, stamp_of(&nearest.ok_or(ErrorKind::NotFound)?, LOSS_STAMP)?])
     }
@@ -158,6 +171,10 @@ fn open(path: &Path, flags: OFlags) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
 }
 
+fn link_to(file: &OwnedFd) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
 fn mount_of(file: &OwnedFd) -> io::Result<u64> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     Ok(rustix::fs::statx(file, "", flags, StatxFlags::MNT_ID)?.stx_mnt_id)
@@ -165,8 +182,8 @@ fn mount_of(file: &OwnedFd) -> io::Result<u64> {
 
 /// See [`baton_client::Client::loss_stamp`].
 fn stamp_of(file: &OwnedFd, attribute: &str) -> io::Result<Vec<u8>> {
-    let (link, mut stamp) = (format!("/proc/self/fd/{}", file.as_raw_fd()), [0; 64]);
-    match rustix::fs::getxattr(link, attribute, &mut stamp) {
+    let mut stamp = [0; 64];
+    match rustix::fs::getxattr(link_to(file), attribute, &mut stamp) {
         Ok(len) => Ok(stamp[..len].to_vec()),
         Err(Errno::NODATA | Errno::OPNOTSUPP) => {
             Err(io::Error::new(ErrorKind::Unsupported, "its file system tells of no losses"))
