@@ -191,6 +191,11 @@ fn date(text: &str) -> Option<DateTime<FixedOffset>> {
     let (period, rest) = text.split_once('-').unwrap_or_default();
     let text = if period.ends_with(['y', 's']) { rest } else { text };
     let text = text.replace(['\u{a0}', '\u{202f}'], " ").replace("UTC", "Z").replace("GMT", "Z");
+    // chrono would take the year after a short offset for its minutes.
+    let is_short_offset = |it: &str| it.len() == 3 && it.starts_with(['+', '-']);
+    let words =
+        text.split(' ').map(|it| it.to_owned() + if is_short_offset(it) { "00" } else { "" });
+    let text = Vec::from_iter(words).join(" ");
     // `date -Ins` has a comma before its fraction.
     let text = if text.starts_with(char::is_alphabetic) { text } else { text.replace(',', ".") };
     let zoned = FORMS.iter().map(|it| format!("{it} %#z"));
