@@ -107,12 +107,15 @@ def drain_calls_a_server_empty_that_stands_in_for_another(c):
     assert server() != stand_in
 
 
-@case("--servers", "5", bug="P4403", fails="always")
+@case("--servers", "5", bug="P4403", fails="sometimes")
 def drained_server_is_given_a_dead_ones_shard(c):
-    must(c, "drain", "server-1")
+    """The servers race for the shard, and the one that is not drained may win by chance."""
+    drained = ["server-1", "server-2", "server-3"]
+    for name in drained:
+        must(c, "drain", name)
     c.signal("server-0", 9), put(c.a + "/frame", b"x"), time.sleep(5)
-    if json.loads(must(c, "where", "/", "--json"))["server"] == "server-1":
-        return "server-1 is drained and three others are idle, but it stands in for server-0"
+    if (server := json.loads(must(c, "where", "/", "--json"))["server"]) in drained:
+        return f"{server} is drained and server-4 is idle, but it stands in for server-0"
 
 
 @case(bug="P3314", fails="always")

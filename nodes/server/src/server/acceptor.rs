@@ -220,7 +220,7 @@ async fn direct(node: &Node, connection: Connection) -> Result<(), Error> {
 
 async fn answer_survey(dialer: &Dialer, connection: &mut Connection) -> Result<(), Error> {
     let (cluster, servers) = (Cluster::clone(&dialer.cluster()), dialer.overloaded_servers());
-    let welcome = match servers.is_empty() || connection.peer.wire < 19 {
+    let welcome = match servers.is_empty() {
         true => Welcome::Cluster(cluster),
         false => Welcome::Overloaded { cluster, servers },
     };
