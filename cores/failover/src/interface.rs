@@ -40,6 +40,13 @@ pub struct Run {
     pub position: u64,
 }
 
+impl Run {
+    /// Whether it fails the shard's calls, because the store refuses to let it take the shard.
+    pub(crate) fn is_claimant(&self) -> bool {
+        self.term == 0 && self.is_refused
+    }
+}
+
 /// What a server tells every other, ten times a second.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {

@@ -12,6 +12,7 @@
 //! | Unable to start it for want of keepers | It says so, in the same way | The same, among those that keepers vouch to |
 //! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
 //! | Nothing, but it stands in for a server that is back | That server asks it to resign, once all of the store answers it | That server |
+//! | Back, while the store refuses a successor's claim | Its heartbeats show that it runs the shard | Nobody |
 //! | The store stalls for all | Their own writes stall too | Nobody |
 //! | Anything but death, while most keepers are away | The keepers do not answer them either | Nobody |
 //!
@@ -158,7 +159,7 @@ impl FailoverMonitor {
         let allies = self.peers.allies(self.now).map(|(server, ally)| (server, &ally.runs));
         let mut claimants = BTreeMap::new();
         for (server, runs) in BTreeMap::from_iter(allies.chain([(self.config.me, &self.runs)])) {
-            for (shard, _) in runs.iter().filter(|(_, run)| run.term == 0 && run.is_refused) {
+            for (shard, _) in runs.iter().filter(|(_, run)| run.is_claimant()) {
                 let term = self.shards.get(shard).map_or(0, |ward| ward.host.term);
                 claimants.entry(*shard).or_insert(Host { term, server });
             }
@@ -252,6 +253,10 @@ impl FailoverMonitor {
                 }
                 self.learn(shard, Host { term: run.term, server: self.config.me }, out);
                 self.note(shard, &run);
+                if run.is_claimant() && self.is_hosted_elsewhere(shard) {
+                    self.end_run(shard, TURN);
+                    out.push(Effect::Stop(shard));
+                }
             }
             Input::LacksKeepers(lacks) => {
                 self.roll_call.has_keepers = true;
@@ -261,11 +266,7 @@ impl FailoverMonitor {
             Input::Overloaded(server) => self.peers.hear_of_overload(now, server),
             Input::Leave => (self.is_leaving, self.next_round) = (true, now),
             Input::Stopped { shard, damaged } => {
-                self.next_round = now;
-                self.runs.remove(&shard);
-                if let Some(ward) = self.shards.get_mut(&shard) {
-                    ward.not_before = now + if damaged { DAMAGED_RETRY } else { TURN };
-                }
+                self.end_run(shard, if damaged { DAMAGED_RETRY } else { TURN })
             }
             Input::Claim { shard, claim } => self.consider(shard, claim, out),
             Input::WholeStoreTried(result) => self.trial.ended(now, result),
@@ -312,6 +313,14 @@ impl FailoverMonitor {
         }
         self.driver_now = driver_now;
         self.now
+    }
+
+    fn end_run(&mut self, shard: ShardId, retry_after: Duration) {
+        self.next_round = self.now;
+        self.runs.remove(&shard);
+        if let Some(ward) = self.shards.get_mut(&shard) {
+            ward.not_before = self.now + retry_after;
+        }
     }
 
     fn is_new(&self) -> bool {
@@ -564,6 +573,22 @@ impl FailoverMonitor {
             _ if shard == me => self.trial.is_passed(self.fit_since?).then_some(Reason::Own),
             _ => self.should_relieve(shard, ward.host.server).then_some(Reason::HostCrowded),
         }
+    }
+
+    /// Whether another server may be answering the shard's clients. A claimant must then give way: a writer
+    /// that was sent to it would seem silent to that host, whose readers would pass its writes.
+    fn is_hosted_elsewhere(&self, shard: ShardId) -> bool {
+        let Some(&Ward { host, .. }) = self.shards.get(&shard) else { return false };
+        let answers = |run: &Run| run.term == host.term && (run.serving || run.is_refused);
+        host.term > 0
+            && host.server != self.config.me
+            && match self.peers.ally(self.now, host.server) {
+                Some(ally) => ally.runs.get(&shard).is_some_and(answers),
+                None => {
+                    !self.peers.is_lost(self.now, host.server)
+                        && !self.store_heartbeats.is_still(host.server)
+                }
+            }
     }
 
     fn is_being_claimed(&self, shard: ShardId) -> bool {

@@ -550,3 +550,31 @@ fn a_live_host_whose_log_is_refused_keeps_its_shard_and_its_readers_while_its_wr
         refusing.heal();
     });
 }
+
+/// A writer that stayed with the claimant would seem silent to the host, whose readers would pass it.
+#[test]
+fn a_server_whose_claim_is_refused_gives_way_to_a_host_that_is_back() {
+    for refusing in [Refusing::Blocks, Refusing::Writes] {
+        tell_through_the_store(async move |stage| {
+            let (writer, file) = stage.writer();
+            file.write(0..1).await.and(file.sync().await).unwrap();
+            stage.operator.stat(stage.file).await.unwrap();
+            let refusing = stage.cluster.make_store_refuse(refusing);
+            let stamp = file.write(4..5).await.unwrap();
+            let pause = stage.cluster.pause_server(stage.server_of(A));
+            sleep(secs(2)).await;
+            stage.cluster.break_links(ms(0), |_, client| client == writer.number);
+            sleep(secs(1)).await;
+            pause.heal();
+            sleep(2 * READ_LEASE).await;
+            let size = stage.operator.stat(stage.file).await.map(|it| it.size);
+            assert!(matches!(size, Ok(5) | Err(Error::Store(_))), "{size:?}");
+            for _ in 0..8 {
+                stage.cluster.client().lookup(stage.shot, &name("other")).await.unwrap();
+            }
+            refusing.heal();
+            sleep(2 * READ_LEASE).await;
+            assert_eq!((file.sync().await, file.read(4..5).await), (Ok(()), Ok(vec![stamp])));
+        });
+    }
+}
