@@ -56,11 +56,10 @@ impl Cluster {
     /// Has a server take a shard at once, although no failover monitor has seen a reason.
     pub fn start_rival(&self, shard: ShardId, number: usize) {
         let me = self.server(number).expect("it is alive");
-        Driver { cluster: self.clone(), number, me, shards: BTreeMap::new() }.start(
-            shard,
-            u64::MAX,
-            None,
-        );
+        let term =
+            self.hosts(shard).iter().map(|it| it.status().term).max().expect("it has a host");
+        Driver { cluster: self.clone(), number, me, shards: BTreeMap::new() }
+            .start(shard, term, None);
     }
 }
 
