@@ -54,6 +54,8 @@ struct Table {
     /// In the order of a [`Size`].
     supplies: [Supply; 2],
     refused_until: Tick,
+    /// How many more connections the latest refusal asks for. Callers that nobody has refused displace none.
+    wanted: usize,
     /// The latest spell in which callers with claims have kept being refused.
     claims_refused_since: Tick,
     claims_refused_until: Tick,
@@ -78,6 +80,10 @@ pub struct Seat {
 }
 
 impl Supply {
+    fn slack(&self) -> usize {
+        2 + self.limit / SLACK
+    }
+
     fn has_room(&self, credential: u64, need: Need, wanted: usize) -> bool {
         let held = self.taken.of(credential);
         let kept_free = match need {
@@ -112,7 +118,14 @@ impl Table {
         fits
     }
 
+    fn give_back(&mut self, credential: u64, size: Size) {
+        zip(&mut self.supplies, size).for_each(|(it, held)| it.taken.give_back(credential, held));
+        self.wanted = self.wanted.saturating_sub(1);
+    }
+
     fn note_refusal(&mut self, need: Need, now: Tick) {
+        let [memory, sockets] = &self.supplies;
+        self.wanted = memory.slack().min(sockets.slack());
         self.refused_until = now + REFUSAL_LASTS;
         if need == Need::Claims {
             if self.claims_refused_until <= now {
@@ -123,13 +136,15 @@ impl Table {
     }
 
     fn wants_back(&self, credential: u64, need: Need, age: Duration, now: Tick) -> bool {
-        let lacks_room = |need| {
-            !self.supplies.iter().all(|it| it.has_room(credential, need, 2 + it.limit / SLACK))
-        };
+        let lacks_room =
+            |need| !self.supplies.iter().all(|it| it.has_room(credential, need, it.slack()));
         let are_claims_kept_out = now < self.claims_refused_until && lacks_room(Need::Claims);
         match need {
             _ if age < FIRST_WORDS => false,
-            Need::Idle => now < self.refused_until && lacks_room(Need::Working),
+            Need::Idle => {
+                let is_asked_for = self.wanted > 0 || now < self.claims_refused_until;
+                is_asked_for && now < self.refused_until && lacks_room(Need::Working)
+            }
             Need::Working => are_claims_kept_out,
             // By then all without claims have given way.
             Need::Claims => {
@@ -198,8 +213,7 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        let supplies = &mut self.seats.0.table.lock().supplies;
-        zip(supplies, self.size).for_each(|(it, held)| it.taken.give_back(self.credential, held));
+        self.seats.0.table.lock().give_back(self.credential, self.size);
     }
 }
 
@@ -238,6 +252,22 @@ mod tests {
         for (need, total) in [(Need::Working, 1550), (Need::Claims, 1600)] {
             (0..5000).for_each(|credential| _ = table.take(credential, LINK, need));
             assert_eq!(table.supplies[0].taken.total(), total);
+        }
+    }
+
+    #[test]
+    fn one_refusal_takes_back_seats_for_one_wave_however_many_others_call() {
+        let mut table = table();
+        fill(&mut table, 1, Need::Working);
+        for _ in 0..2 {
+            table.note_refusal(Need::Working, NOW);
+            let mut closed = 0;
+            while table.wants_back(1, Need::Idle, TURN, NOW) {
+                table.give_back(1, LINK);
+                fill(&mut table, 2, Need::Working);
+                closed += 1;
+            }
+            assert_eq!(closed, 27);
         }
     }
 
