@@ -102,6 +102,12 @@ impl Connection {
         self
     }
 
+    /// The kernel takes no more while it has this much that it cannot send yet. The rest stays in the backlog.
+    pub fn limit_unsent(mut self, bytes: u32) -> Connection {
+        self.transport.iter_mut().for_each(|it| it.socket().limit_unsent(bytes));
+        self
+    }
+
     /// Hands the socket to the calling thread's runtime, so that its messages cross no thread.
     pub fn adopt(&mut self) -> Result<(), Error> {
         Ok(self.transport.as_mut().ok_or(Error::Closed)?.socket().adopt()?)

@@ -66,6 +66,12 @@ impl Socket {
         }
     }
 
+    pub(crate) fn limit_unsent(&self, bytes: u32) {
+        if let Some(stream) = &self.stream {
+            _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(bytes);
+        }
+    }
+
     /// From now on the calling thread's runtime watches it.
     pub fn adopt(&mut self) -> io::Result<()> {
         let stream = self.stream.take().ok_or(io::ErrorKind::NotConnected)?;

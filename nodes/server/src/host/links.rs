@@ -27,6 +27,9 @@ const SHARE: usize = 32;
 const ADMITTED_AT_ONCE: usize = 8;
 /// A link that has held messages for this long is not keeping up, or is not trying to.
 const LINGERING: Duration = Duration::from_secs(10);
+/// The same, for a credential that has just lost such links. Its others have been waiting for the room, and would
+/// each keep it for as long again.
+const LINGERING_AGAIN: Duration = Duration::from_secs(2);
 /// Such links may hold this part of the room for requests, and of that for replies.
 const LINGERING_SHARE: usize = 4;
 /// Fewer links of one credential than this are not worth waking a socket thread for.
@@ -46,6 +49,25 @@ pub struct Links {
     /// The links that have been given messages since the last flush.
     grown: Vec<LinkId>,
     jobs: SocketJobs,
+    hoarders: Hoarders,
+}
+
+/// When each credential last lost a link that had held messages for all of [`LINGERING`].
+#[derive(Default)]
+struct Hoarders(BTreeMap<u64, Tick>);
+
+impl Hoarders {
+    /// Of a link that has not been empty for so long.
+    fn lingers(&self, credential: u64, age: Duration, now: Tick) -> bool {
+        let is_hoarder = self.0.get(&credential).is_some_and(|at| now - *at < LINGERING);
+        age >= if is_hoarder { LINGERING_AGAIN } else { LINGERING }
+    }
+
+    /// Younger links do not count, or a credential that is only busy would never be trusted again.
+    fn note_closed(&mut self, credential: u64, age: Duration, now: Tick) {
+        self.0.retain(|_, at| now - *at < LINGERING);
+        self.0.extend((age >= LINGERING).then_some((credential, now)));
+    }
 }
 
 /// What the links hand their messages to.
@@ -68,6 +90,7 @@ impl Links {
             arriving: Holdings::default(),
             grown: Vec::new(),
             jobs,
+            hoarders: Hoarders::default(),
         }
     }
 
@@ -288,23 +311,27 @@ impl Links {
     }
 
     /// The links that have held memory for long, as far as together they hold too much of it.
-    pub fn overfull(&self, now: Tick, shard: &Shard) -> Vec<LinkId> {
+    pub fn overfull(&mut self, now: Tick, shard: &Shard) -> Vec<LinkId> {
         let weigh = |bytes: fn(Weight) -> usize| {
+            let lingers =
+                |it: &Link| self.hoarders.lingers(it.credential, now - it.last_empty, now);
             let all = self.all.iter().filter(|(_, it)| bytes(it.weight) > 0);
-            all.map(|(id, it)| (it.credential, bytes(it.weight), now - it.last_empty, *id))
-                .collect()
+            all.map(|(id, it)| (it.credential, bytes(it.weight), lingers(it), *id)).collect()
         };
         let limits = shard.limits();
         let mut links = beyond(limits.reply_bytes / LINGERING_SHARE, weigh(|it| it.replies));
         links.extend(beyond(limits.arriving_bytes / LINGERING_SHARE, weigh(|it| it.requests)));
+        for link in links.iter().map(|id| &self.all[id]) {
+            self.hoarders.note_closed(link.credential, now - link.last_empty, now);
+        }
         links
     }
 }
 
-/// Each link comes with its credential, its bytes, and how long ago it was empty. Returns those that must
+/// Each link comes with its credential, its bytes, and whether it lingers. Returns those that must
 /// go for the rest that linger to be within the limit: the fullest links of the credentials that hold most.
-fn beyond<L>(limit: usize, links: Vec<(u64, usize, Duration, L)>) -> Vec<L> {
-    let lingering = links.into_iter().filter(|(_, bytes, age, _)| *bytes > 0 && *age >= LINGERING);
+fn beyond<L>(limit: usize, links: Vec<(u64, usize, bool, L)>) -> Vec<L> {
+    let lingering = links.into_iter().filter(|(_, bytes, lingers, _)| *bytes > 0 && *lingers);
     let mut links = Vec::from_iter(lingering.map(|(of, bytes, _, link)| (of, bytes, link)));
     let mut held = BTreeMap::<u64, usize>::new();
     links.iter().for_each(|(credential, bytes, _)| *held.entry(*credential).or_default() += bytes);
@@ -324,9 +351,19 @@ mod tests {
     #[test]
     fn only_the_fullest_links_of_the_credential_that_holds_most_are_closed() {
         let old = [(0, 200, "deaf"), (0, 100, "slow"), (0, 0, "idle"), (1, 250, "another's")];
-        let mut links = Vec::from(old.map(|(of, bytes, link)| (of, bytes, LINGERING, link)));
-        links.extend([(0, 300, LINGERING / 2, "a wave"); 4000]);
+        let mut links = Vec::from(old.map(|(of, bytes, link)| (of, bytes, true, link)));
+        links.extend([(0, 300, false, "a wave"); 4000]);
         assert_eq!(beyond(550, links.clone()), [""; 0]);
         assert_eq!(beyond(400, links), ["deaf"]);
+    }
+
+    #[test]
+    fn only_a_credential_that_has_just_lost_a_link_for_long_lingering_is_given_less_time() {
+        let (mut hoarders, now) = (Hoarders::default(), Tick(1 << 40));
+        assert!(hoarders.lingers(0, LINGERING, now) && !hoarders.lingers(0, LINGERING / 2, now));
+        hoarders.note_closed(0, LINGERING, now);
+        assert_eq!([0, 1].map(|it| hoarders.lingers(it, LINGERING_AGAIN, now)), [true, false]);
+        hoarders.note_closed(0, LINGERING_AGAIN, now + LINGERING / 2);
+        assert!(!hoarders.lingers(0, LINGERING / 2, now + LINGERING));
     }
 }

@@ -74,6 +74,8 @@ pub enum Pause {
 
 impl Socket {
     pub fn new(connection: Connection, bell: Waker) -> Socket {
+        // Nobody is charged for what the kernel holds, and megabytes there would hide a client that never reads.
+        let connection = connection.limit_unsent(REPLY_WINDOW_BYTES as u32);
         let (sender, receiver) = connection.limit(MESSAGE_MAX).pace(PACE_BYTES).split();
         Socket {
             sender,

@@ -19,7 +19,7 @@
 //! - **Messages on their way in.** A session: 4 MiB. A credential: 128 MiB. All: 256 MiB. Beyond that:
 //!   long messages are not read.
 //! - **Either of those, in links that have not been empty for 10 s.** All: a quarter. Beyond that: the
-//!   fullest links of the credential with most are closed.
+//!   fullest links of the credential with most are closed, and for a while its others get only 2 s.
 //! - **Requests that wait.** A session: 384, and 8 MiB of large ones. A credential: 256 MiB, of which
 //!   the last eighth is for reads. Large ones other than flushes are kept only below 8 MiB. All: 512
 //!   MiB. Beyond that: clients send them again later.
