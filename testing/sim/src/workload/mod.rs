@@ -264,7 +264,8 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
     let step = net.longest() + store.longest() + cluster.settings.busy;
     cluster.history.borrow_mut().prompt = (net.lossy == 0.0).then_some(ms(200) + 60 * step);
     let (mut album, mut chronicle) = (None, None);
-    let workload = async {
+    // Each future that held this one would keep copies of it on the stack, and a test has 2 MiB.
+    let workload = Box::pin(async {
         if squashed {
             let root = cluster.client();
             let change = AttrChange { uid: Some(1), ..AttrChange::default() };
@@ -284,7 +285,7 @@ async fn carry_out(Run { unpacks, mode, keepers, is_abandoned, has_stripes }: Ru
             (_, Mode::Snapshots) => album = Some(snapshots::run(&cluster).await),
             _ => farm::run(&cluster).await,
         }
-    };
+    });
     if is_abandoned {
         return keepers::abandon_in_the_middle_of(&cluster, workload).await;
     }
