@@ -7,7 +7,7 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use baton_net::{AdminClient, Dialer};
 use baton_protocol::snapshot::check_new_name;
 use baton_protocol::{Entry, Id, Kind, Name};
@@ -83,7 +83,19 @@ impl Subject {
                 subject.paths.extend(led.paths);
                 format!("so the events of {} are shown as well", shown(&there))
             }
-            Ok(_) => "which is not followed, since it is absolute or leaves the volume".into(),
+            // One stream has the events of one volume.
+            Ok((led, there)) if !led.is_beside(&subject) => {
+                let there = shown(&there);
+                ensure!(
+                    names_after == 0,
+                    "{path} now goes through a symbolic link to another volume; ask for {there}, or for the earlier events name the link itself, without a slash"
+                );
+                complain!(
+                    "baton: {path} is now a symbolic link to another volume, so the events of {there} are shown; for its own, leave out the slash"
+                );
+                return Ok(led);
+            }
+            Ok(_) => "which is not followed, since it is absolute".into(),
             Err(error) => format!("which cannot be followed: {error:#}"),
         };
         complain!("baton: {path} now goes through a symbolic link, {remark}");

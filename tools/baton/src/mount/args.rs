@@ -230,13 +230,10 @@ impl Args {
         blocks: BlockCache,
         rights: Rights,
     ) -> anyhow::Result<baton_mount::Options> {
+        // Limits are kept by the exact name, so the mountpoint stays as it was typed.
         let name = self.name.clone().unwrap_or_else(|| {
             let machine = rustix::system::uname();
-            format!(
-                "{}:{}",
-                machine.nodename().to_string_lossy(),
-                mountpoint.components().as_path().display()
-            )
+            format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
         });
         let machine = crate::mounts::this_machine(self.machine.as_deref().unwrap_or_default())?;
         let handle_table = self.file_handles.as_ref().map(|path| {

@@ -17,7 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 
 use crate::mounts::this_machine;
-use crate::trees::import::source::{Attrs, CHANGED, Data, Directory, Item, Listing, Version};
+use crate::trees::import::source::{
+    Attrs, CHANGED, Data, Directory, Item, Listing, REPLACED, Version,
+};
 use crate::trees::place::Place;
 
 /// Of one directory's listed names. The import lists a few thousand ahead of its work.
@@ -213,7 +215,10 @@ impl Directory for Folder {
     }
 
     fn enter(&self, subdirectory: &Item) -> Result<Arc<dyn Directory>> {
-        Ok(Folder::new(&self.tree, self.child(&subdirectory.name)?))
+        let node = self.child(&subdirectory.name)?;
+        let now = self.tree.runtime.block_on(self.tree.attr(&node))?;
+        ensure!(now.ino.0 == subdirectory.attrs.version.ino, REPLACED);
+        Ok(Folder::new(&self.tree, node))
     }
 
     fn open(&self, file: &Item) -> Result<Arc<dyn Data>> {

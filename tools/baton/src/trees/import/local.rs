@@ -15,7 +15,7 @@ use bytes::Bytes;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::Errno;
 
-use super::source::{Attrs, CHANGED, Data, Directory, Item, Listing, Touched, Version};
+use super::source::{Attrs, CHANGED, Data, Directory, Item, Listing, REPLACED, Touched, Version};
 use crate::landing;
 use crate::trees::place::inside;
 
@@ -89,7 +89,18 @@ impl Directory for OwnedFd {
     }
 
     fn enter(&self, subdirectory: &Item) -> Result<Arc<dyn Directory>> {
-        Ok(Arc::new(open(self, subdirectory)?))
+        let (dir, Attrs { new, version, .. }) = (open(self, subdirectory)?, &subdirectory.attrs);
+        let now = fs::fstat(&dir)?;
+        let is_it = match now.st_dev == version.device {
+            true => now.st_ino == version.ino,
+            // The open may have set off an automount.
+            false => {
+                (now.st_uid, now.st_gid, now.st_mode as u16 & 0o7777)
+                    == (new.uid, new.gid, new.mode)
+            }
+        };
+        ensure!(is_it, REPLACED);
+        Ok(Arc::new(dir))
     }
 
     fn open(&self, file: &Item) -> Result<Arc<dyn Data>> {

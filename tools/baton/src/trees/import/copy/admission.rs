@@ -1,40 +1,45 @@
 //! Decides whether a directory that is there already may be filled. Any user who can write to its parent may have
-//! made it, or have given its name to another directory.
+//! made it, or have given its name to another directory. Today's modes do not tell who could, since an earlier copy may
+//! have changed them.
 
 use anyhow::{Result, ensure};
-use baton_protocol::{Inode, NameHash, NewInode, acl};
+use baton_protocol::{Id, Kind, NameHash, NewInode, acl};
 
 use super::{Dir, Import};
-use crate::trees::import::source;
+use crate::trees::import::source::{self, Item, blocking};
 
 const ROOT: u32 = 0;
 const OTHERS_SEARCH: u16 = 0o001;
 const OTHERS_READ_AND_SEARCH: u16 = 0o005;
-const GROUP_SEARCH: u16 = 0o010;
 const GROUP_READ_AND_SEARCH: u16 = 0o050;
-const GROUP_OR_OTHERS_WRITE: u16 = 0o022;
+const FOR_ALL: u16 = GROUP_READ_AND_SEARCH | OTHERS_READ_AND_SEARCH;
 
 const TOO_OPEN: &str = "the directory that is there already is open to users who cannot read its source, so nothing is copied into it; --replace gives it the source's owner and mode";
-const BEHIND_A_GATE: &str = "the directory that is there already belongs to a user who cannot reach its source and may be in it, so nothing is copied into it; remove it, or give it its owner yourself";
-const MAY_BE_ANOTHER: &str = "the directory that is there already has names that its source lacks, which the source's owner and mode would open to other users; move it away, or give it those yourself";
+const BEHIND_A_GATE: &str = "the directory that is there already belongs to a user who may be in it, and perhaps cannot reach its source, so nothing is copied into it; remove it, or give it its owner yourself";
+const MAY_BE_ANOTHER: &str = "the directory that is there already has names in or below it that its source lacks, which the source's owner and mode would open to other users; move it away, or give it those yourself";
 
-/// A directory of the source that keeps other users from all that is below it.
+/// Who, beside root, surely passes all the directories of the source above a place. A user's groups are unknown: the
+/// group of a directory that they own may have been inherited.
 #[derive(Clone, Copy)]
-pub struct Gate {
-    uid: u32,
-    /// The group that may pass.
-    gid: Option<u32>,
+pub enum Gate {
+    Open,
+    Only(u32),
 }
 
 impl Gate {
-    pub fn of(dir: &NewInode) -> Option<Gate> {
-        let gid = (dir.mode & GROUP_SEARCH != 0).then_some(dir.gid);
-        (dir.mode & OTHERS_SEARCH == 0).then_some(Gate { uid: dir.uid, gid })
+    /// For what is below `dir`.
+    pub fn and(self, dir: &NewInode) -> Gate {
+        match dir.mode & OTHERS_SEARCH {
+            0 => Gate::Only(if self.lets_pass(dir.uid) { dir.uid } else { ROOT }),
+            _ => self,
+        }
     }
 
-    /// A gate does not stop a process that has its working directory behind it.
-    fn would_stop_the_owner_of(self, old: &Inode) -> bool {
-        ![ROOT, self.uid].contains(&old.uid) && self.gid != Some(old.gid)
+    fn lets_pass(self, uid: u32) -> bool {
+        match self {
+            Gate::Open => true,
+            Gate::Only(user) => [ROOT, user].contains(&uid),
+        }
     }
 }
 
@@ -45,27 +50,22 @@ fn access_acl(xattrs: &[(bytes::Bytes, bytes::Bytes)]) -> Option<&[u8]> {
 /// Whether all who can read or search the directory `one` can also do so in `other`.
 fn is_as_closed(one: &NewInode, other: &NewInode) -> bool {
     let (acl, other_acl) = (access_acl(&one.xattrs), access_acl(&other.xattrs));
-    let for_all = GROUP_READ_AND_SEARCH | OTHERS_READ_AND_SEARCH;
-    let is_other_public = other.mode & for_all == for_all && other_acl.is_none();
+    let is_other_public = other.mode & FOR_ALL == FOR_ALL && other_acl.is_none();
     is_other_public
         || [ROOT, other.uid].contains(&one.uid)
-            && one.mode & !other.mode & for_all == 0
-            && (one.mode & for_all == 0 || (one.gid, acl) == (other.gid, other_acl))
-}
-
-fn lets_users_rename(dir: &NewInode) -> bool {
-    dir.uid != ROOT || dir.mode & GROUP_OR_OTHERS_WRITE != 0 && dir.mode & acl::STICKY == 0
+            && one.mode & !other.mode & FOR_ALL == 0
+            && (one.mode & FOR_ALL == 0 || (one.gid, acl) == (other.gid, other_acl))
 }
 
 impl Import {
-    /// Fails unless the copy is now as private as its source. The top, which the operator has named, has no `parent`.
-    pub(super) async fn admit(&self, dir: &Dir, parent: Option<&Dir>) -> Result<()> {
+    /// Fails unless the copy is now as private as its source.
+    pub(super) async fn admit(&self, dir: &Dir) -> Result<()> {
         let (new, inode) = (&dir.attrs.new, self.client.stat(dir.copy.id).await?.value);
         let old = source::Attrs::of(&inode).new;
         let changes_hands = old.uid != new.uid;
-        if changes_hands && Gate::of(new).is_none() {
-            let is_intruder = dir.gate.is_some_and(|it| it.would_stop_the_owner_of(&inode));
-            ensure!(!is_intruder, BEHIND_A_GATE);
+        // A gate does not stop a process that has its working directory behind it.
+        if changes_hands && new.mode & FOR_ALL != 0 {
+            ensure!(dir.gate.lets_pass(old.uid), BEHIND_A_GATE);
         }
         let is_closed = is_as_closed(&old, new);
         if !self.rules.replace {
@@ -73,8 +73,8 @@ impl Import {
             return Ok(());
         }
         let is_opened = changes_hands && new.uid != ROOT
-            || Gate::of(&old).is_some() && !is_as_closed(new, &old);
-        if is_opened && parent.is_some_and(|it| lets_users_rename(&it.attrs.new)) {
+            || old.mode & OTHERS_SEARCH == 0 && !is_as_closed(new, &old);
+        if is_opened && !dir.copy.id.is_volume() && dir.copy.id != Id::ROOT {
             ensure!(!self.has_other_names_than_its_source(dir).await?, MAY_BE_ANOTHER);
         }
         if is_closed && !changes_hands {
@@ -88,14 +88,33 @@ impl Import {
         }
     }
 
+    /// At any depth, since all that is below a directory is opened with it.
     async fn has_other_names_than_its_source(&self, dir: &Dir) -> Result<bool> {
-        let mut next = Some(NameHash::default());
-        while let Some(after) = next {
-            let scanned = self.client.scan(dir.copy.id, after).await?;
-            next = scanned.goes_on_after();
-            for found in scanned.found {
-                if !source::has(&dir.source, &found.name).await? {
-                    return Ok(true);
+        let mut left = vec![(dir.source.clone(), None::<Item>, dir.copy.id)];
+        while let Some((mut source, subdirectory, copy)) = left.pop() {
+            if let Some(item) = subdirectory {
+                source = blocking(move || source.enter(&item)).await?;
+            }
+            let mut next = Some(NameHash::default());
+            while let Some(after) = next {
+                let scanned = self.client.scan(copy, after).await?;
+                next = scanned.goes_on_after();
+                for found in scanned.found {
+                    let (name, is_directory) = (found.name, found.entry.kind == Kind::Directory);
+                    if self.rules.excludes(&name, is_directory)
+                        || !source::has(&source, &name).await?
+                    {
+                        return Ok(true);
+                    } else if is_directory {
+                        let above = source.clone();
+                        let item =
+                            blocking(move || Ok(Item { attrs: above.attrs(Some(&name))?, name }))
+                                .await?;
+                        if item.attrs.new.kind != Kind::Directory {
+                            return Ok(true);
+                        }
+                        left.push((source.clone(), Some(item), found.entry.id));
+                    }
                 }
             }
         }
@@ -105,6 +124,8 @@ impl Import {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::Inode;
+
     use super::*;
 
     fn directory(mode: u16, uid: u32, gid: u32) -> NewInode {

@@ -1,0 +1,27 @@
+# S4621 to P4630: ten bugs in copies, events and the names of mounts
+
+**Found by** an independent test of the day's changes to the tools. None needs a fault.
+
+**Tests.** All are in `testing/cases/commands/prepared_trees.py`, under their bugs' numbers.
+
+## Fixed
+
+**S4621: a user who waits below a private directory reads what `--replace` puts there.** `admit` skipped its test for a directory that was itself closed to others, knew only the nearest closed directory above, took an ACL's mask for the group's right, and believed the group of her directory, which a setgid parent hands out. The rule is that a directory changes hands only if its old owner surely passes everything above the source, or is shut out by the new mode. `Gate` now sums up all the directories above, and believes no group. Believing the group where the directory has no setgid bit was rejected, since its owner can clear that. The cost: below a directory such as 0770 `root:staff`, one that belongs to another user than its source does is refused, even if that user is in `staff`.
+
+**S4622, S4623 and S4625: a renamed private directory is handed to the user who renamed it.** The search for names that the source lacks was skipped for the top, and wherever the source's parent let no user rename, and it looked one level deep. The rule is that nothing is opened which the source does not have. The search now runs for all but the top of a volume or of the file system, goes to any depth before anything is given away, and counts excluded names. Asking the ancestors at the target was rejected: a first run changes their modes, so a second would hand the directory over. The costs: a directory with names of its own is refused even where nobody could have renamed it, and after a `chown -R` each directory is scanned once for every directory above it. A limit stays, known from reading alone: if the source has every one of the renamed directory's names, it is opened, and its files can be read until they are replaced.
+
+**S4624: one directory's files are copied under another's owner and mode.** `enter` opened a name without checking that it was still the inode whose attributes had been read. The local source and the live tree now check, at the cost of one `stat` for each directory. An open can set off an automount, so on another device the owner, group and mode must be the same instead.
+
+**W4627: `events` behind a link to another volume is empty, with status 0.** This was a regression of W3305's fix. One stream has one volume's events, so both paths cannot be shown. The link with a last slash now means the other volume's directory, as in 0.3.0. A path with further names may mean either, and is refused with both ways to ask.
+
+**P4630: a limit stops applying when its mount is upgraded.** P4484's fix had dropped the last slash from a mount's name, and limits are kept by the exact name. That is undone. `limit` and `evict` find either spelling anyway.
+
+## Open
+
+No fix of these was tried, for lack of time. Their cases are expected to fail.
+
+**W4626: a copy stays a hard link of its source's files,** after `cp -al`. `is_the_very_file` is false for snapshots and mirrors, and `place` compares only with the namesake. An old file with several names should be kept only once all of them are known to be in the copy, which needs a pass before the first is judged.
+
+**W4628: `import` succeeds with a torn copy of a file that is written through a mapping.** A store into a page that is already dirty does not move the ctime. An `fdatasync` before the first `stat` may help, but not on a tmpfs, and it costs a call for each file.
+
+**W4629: `restore --replace --checksum` does not mend a lost block that a gateway still caches.** `Copier::has` reads as any client does. It needs a read that passes the cache.
