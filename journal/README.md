@@ -192,6 +192,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The tests with keepers, reviewed](review-of-tests-with-keepers.md) | A verdict on each test that changed when keepers became the default |
 | [The checks with keepers](checks-with-keepers.md) | Four unsteady tests, and what the black box still condemns |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
+| [The tests of 0.4.0, reviewed](review-of-tests-for-0.4.0.md) | Which changed tests and promises are weaker, and what was put back |
 | [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
 | [The test runner](test-runner.md) | One scheduler for every test, and what each group costs |

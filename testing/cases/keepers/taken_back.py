@@ -10,18 +10,21 @@ PROMISE = "B10"
 BRISK = ("--read-lease", "1s", "--write-lease", "60s", "--mounts", "1")
 
 
-def visit_an_older_store(c, meanwhile):
-    """The servers run on an older image of the store for a while. Then they are stopped, and get the newest back."""
+def visit_an_older_store(c, meanwhile, do_all_shards_go_on=True):
+    """The servers run on an older image of the store for a while. Then they get the newest back. Tells whether they serve it."""
     store, arguments = c.dir + "/store", {it: arguments_of(c, it) for it in SERVERS}
     start_servers = lambda: [start(c, it, *arguments[it]) for it in SERVERS]
     stop(c, *SERVERS), copy(store, store + "-copy"), start_servers()
     assert not outcome(put, c.a + "/frame", b"pixels")
+    for _ in range(2 * do_all_shards_go_on):
+        assert wait_for(lambda: c.baton("fsck") == 0, PATIENCE)
+        stop(c, *SERVERS), start_servers()
     stop(c, *SERVERS), copy(store, store + "-newest"), put_back(store), start_servers()
     assert within(PATIENCE, os.mkdir, c.a + "/refused") == "EIO"
     meanwhile()
     stop(c, *SERVERS), os.rename(store + "-copy", store + "-older"), os.rename(store + "-newest", store + "-copy"), put_back(store)
     start_servers()
-    assert wait_for(lambda: c.baton("fsck") == 0, PATIENCE), "the newest store is not served"
+    return wait_for(lambda: c.baton("fsck") == 0, PATIENCE)
 
 
 def symptom_of_a_write(path):
@@ -30,16 +33,24 @@ def symptom_of_a_write(path):
     return outcomes[-1] and f"a running mount's write {outcomes[-1]}"
 
 
+def claim_a_few_times(c):
+    refusals = lambda: c.times_logged("server-*", "stopped: ")
+    before = refusals()
+    assert wait_for(lambda: refusals() >= before + 15, 2 * PATIENCE)
+    assert within(PATIENCE, os.mkdir, c.a + "/refused") == "EIO"
+
+
 @case(*BRISK, bug="H3003")
 def mount_goes_on_once_the_newest_store_is_back(c):
-    def claim_a_few_times():
-        refusals = lambda: c.times_logged("server-*", "stopped: ")
-        before = refusals()
-        assert wait_for(lambda: refusals() >= before + 15, 2 * PATIENCE)
-        assert within(PATIENCE, os.mkdir, c.a + "/refused") == "EIO"
-
-    visit_an_older_store(c, claim_a_few_times)
+    assert visit_an_older_store(c, lambda: claim_a_few_times(c)), "the newest store is not served"
     return symptom_of_a_write(c.a + "/next")
+
+
+@case(*BRISK, bug="P4690", fails="sometimes")
+def newest_store_is_refused_after_an_idle_shard_has_run_on_an_older_one(c):
+    if not visit_an_older_store(c, lambda: claim_a_few_times(c), do_all_shards_go_on=False):
+        return "the newest store is not served"
+    assert not symptom_of_a_write(c.a + "/next")
 
 
 @case(*BRISK, bug="H3003")
@@ -53,7 +64,7 @@ def mount_forgets_an_address_that_only_the_older_store_has_had(c):
         for _ in range(3):
             within(PATIENCE, os.mkdir, c.a + "/refused"), time.sleep(2)
 
-    visit_an_older_store(c, move_a_server)
+    assert visit_an_older_store(c, move_a_server), "the newest store is not served"
     return symptom_of_a_write(c.a + "/next")
 
 

@@ -17,7 +17,7 @@ use baton_protocol::{
 use baton_store::{Listing, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage};
 use baton_testing::{Clients, Cluster, Load, eventually};
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 
 use crate::Thief;
@@ -215,6 +215,12 @@ fn a_session_that_hoards_locks_or_completion_records_is_refused_and_others_are_n
     let cluster = guarded().leases(Duration::from_secs(2), Duration::from_secs(600)).start();
     let polite = Clients::with_credential(&cluster, "admin");
     let files = Vec::from_iter((0..33).map(|it| Load::new(&polite).file_in(&format!("/{it}"))));
+    let maker = polite.client();
+    let make =
+        async |it| maker.paths().create(format!("/{}/{it}", it % 33)).await.map(|it| it.id());
+    let spare: Vec<Id> =
+        polite.run(futures::stream::iter(0..66_000).map(make).buffered(256).try_collect());
+    polite.run(maker.shutdown());
     let thief = Thief::with(&cluster, "read-write");
     let _hoarders = thief.runtime.block_on(async {
         let (mut locker, mut holds) = (Hoarder::of(&thief).await, Vec::new());
@@ -232,6 +238,14 @@ fn a_session_that_hoards_locks_or_completion_records_is_refused_and_others_are_n
         };
         let (taken, refusal) = locker.ask_many(0..33 * LOCKS_A_FILE, None, lock).await;
         assert_eq!((taken, refusal), (65_536, Some(Error::TooManyHolds)));
+        let hold = |it| Op::Acquire {
+            id: spare[it as usize],
+            token: None,
+            write_to: None,
+            to_keep: false,
+        };
+        let (held, refusal) = locker.ask_many(0..66_000, None, hold).await;
+        assert_eq!((taken + held + files.len(), refusal), (131_072, Some(Error::TooManyHolds)));
 
         let mut changer = Hoarder::of(&thief).await;
         let change = |_| Op::SetAttr { id: files[0], change: AttrChange::default() };

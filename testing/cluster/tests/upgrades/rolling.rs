@@ -22,7 +22,12 @@ use crate::nights::Nights;
 
 #[test]
 fn a_farm_goes_forward_back_and_forward_again_and_raises_its_level_while_it_renders() {
-    upgrade_while_rendering(&Release::last(), None);
+    upgrade_while_rendering(&Release::last(), None, &KEEPERS);
+}
+
+#[test]
+fn the_same_without_keepers() {
+    upgrade_while_rendering(&Release::last(), None, &[]);
 }
 
 #[test]
@@ -30,7 +35,7 @@ fn a_farm_goes_forward_back_and_forward_again_and_raises_its_level_while_it_rend
 fn the_same_on_rados() {
     let (last, ceph) = (Release::last(), LocalCeph::start());
     let store = format!("{},data={}", ceph.rados_url("metadata"), ceph.rados_url("blocks"));
-    upgrade_while_rendering(&last, Some(&store));
+    upgrade_while_rendering(&last, Some(&store), &KEEPERS);
 }
 
 /// The mounts keep the last release throughout.
@@ -82,10 +87,14 @@ fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
 }
 
 /// `mount-0` keeps the last release throughout.
-fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
+fn upgrade_while_rendering(last: &Release, store: Option<&str>, keepers: &[&str]) {
     let (this, next) = (&Release::this(), &Release::next());
     assert_ne!(last.version(), this.version());
-    let farm = Farm::start(last, &store.map_or(Vec::new(), |url| vec!["--store", url]));
+    let mut options = store.map_or(Vec::new(), |url| vec!["--store", url]);
+    options.extend(keepers.is_empty().then_some(WITHOUT_KEEPERS));
+    // With keepers, the store has only the index of a log's segments.
+    let logs = if keepers.is_empty() { "log/" } else { "index/" };
+    let farm = Farm::start(last, &options);
     let cluster = &farm.cluster;
     let store = store.map_or(cluster.dir().join("store").display().to_string(), String::from);
     let (job, mut nights) = (LongJob::start(cluster), Nights::new(cluster));
@@ -104,7 +113,7 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
     let assert_is_held_back_by = |it| assert_is_refused(&format!("{it} runs {}", last.version()));
 
     for release in [this, last] {
-        for process in [&SERVERS[..], &KEEPERS, &GATEWAYS, &MOUNTS[1..]].concat() {
+        for process in [&SERVERS[..], keepers, &GATEWAYS, &MOUNTS[1..]].concat() {
             under_load(process, &|| farm.replace(process, release));
         }
     }
@@ -118,7 +127,7 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
             farm.replace(process, next);
         });
     }
-    for process in KEEPERS {
+    for process in keepers {
         under_load(process, &|| farm.replace(process, next));
     }
     under_load("gateway-1", &|| {
@@ -128,14 +137,14 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
     });
 
     under_load("none", &|| {
-        assert!(!has_the_level_of_tests(&store, "log/"));
+        assert!(!has_the_level_of_tests(&store, logs));
         eventually("the level is raised", || {
             farm.command(next, &["upgrade"]).status().unwrap().success()
         });
         eventually("every server has the new level", || {
             cluster.status().servers.iter().all(|server| server.level == Level::OF_TESTS)
         });
-        eventually("a log has the new level", || has_the_level_of_tests(&store, "log/"));
+        eventually("a log has the new level", || has_the_level_of_tests(&store, logs));
     });
     // The stand-ins replay logs of both levels.
     for process in [&SERVERS[..], &GATEWAYS[..1]].concat() {
