@@ -60,14 +60,17 @@ impl Local {
         let (orders, mut started) = (KeeperOrders::open(&self.store()).await?, Vec::new());
         // A credential is no good if the store has been moved or adopted. Its first line names the store.
         let identity = format!("{}\n", orders.file_system.identity);
-        let is_outdated = |keeper: &Process| {
-            let pem = fs::read_to_string(self.keeper_credential(&keeper.name));
-            pem.is_ok_and(|pem| !pem.contains(&identity))
-        };
+        let credential =
+            |keeper: &Process| fs::read_to_string(self.keeper_credential(&keeper.name));
+        let is_outdated =
+            |keeper: &Process| credential(keeper).is_ok_and(|it| !it.contains(&identity));
+        // A new keeper has no credential yet.
+        let known = Vec::from_iter(self.keepers().into_iter().filter(|it| credential(it).is_ok()));
         // An adopted copy may be only a drill's, whose original still needs its keepers' disks.
         let Superblock { id, earlier, .. } = &orders.file_system.superblock;
         if !earlier.is_empty()
-            && self.keepers().iter().all(is_outdated)
+            && !known.is_empty()
+            && known.iter().all(is_outdated)
             && orders.awaits_first_keepers().await?
         {
             for keeper in self.keepers() {
