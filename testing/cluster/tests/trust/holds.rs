@@ -241,7 +241,7 @@ fn a_session_that_hoards_locks_or_completion_records_is_refused_and_others_are_n
         let hold = |it| Op::Acquire {
             id: spare[it as usize],
             token: None,
-            write_to: None,
+            write_to: Some(1),
             to_keep: false,
         };
         let (held, refusal) = locker.ask_many(0..66_000, None, hold).await;

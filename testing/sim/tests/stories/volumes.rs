@@ -136,6 +136,7 @@ fn room_that_was_made_at_a_shard_which_is_then_cut_off_is_not_denied() {
             let ((show, dirs), client) = (spread_volume(&stage).await, stage.cluster.client());
             client.create(dirs[0], &name("old"), Kind::File).await.unwrap();
             limit(&stage, show, None, Some(3)).await;
+            sleep(READ_LEASE).await;
             assert_eq!(client.create(dirs[1], &name("new"), Kind::File).await.err(), OVER);
             let apart = Rule::lose(|it| matches!(it, Traffic::Peer { from: A, to: B, .. }));
             if has_room {
