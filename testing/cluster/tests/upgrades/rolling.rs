@@ -22,12 +22,26 @@ use crate::nights::Nights;
 
 #[test]
 fn a_farm_goes_forward_back_and_forward_again_and_raises_its_level_while_it_renders() {
-    upgrade_while_rendering(&Release::last(), None, &KEEPERS);
+    upgrade_while_rendering(&Release::last(), None);
 }
 
+/// The level of tests has no keepers, so this farm cannot go on to it.
 #[test]
-fn the_same_without_keepers() {
-    upgrade_while_rendering(&Release::last(), None, &[]);
+fn a_farm_with_keepers_goes_forward_back_and_forward_again_while_it_renders() {
+    let (last, this) = (&Release::last(), &Release::this());
+    let farm = Farm::start(last, &[]);
+    let cluster = &farm.cluster;
+    let (job, mut nights) = (LongJob::start(cluster), Nights::new(cluster));
+    for release in [this, last, this] {
+        for process in [&SERVERS[..], &KEEPERS, &GATEWAYS, &MOUNTS[1..]].concat() {
+            nights.play_without(process);
+            farm.replace(process, release);
+            job.check(cluster);
+        }
+    }
+    nights.end();
+    job.end(cluster);
+    succeed(farm.command(this, &["fsck", "--deep"]));
 }
 
 #[test]
@@ -35,7 +49,7 @@ fn the_same_without_keepers() {
 fn the_same_on_rados() {
     let (last, ceph) = (Release::last(), LocalCeph::start());
     let store = format!("{},data={}", ceph.rados_url("metadata"), ceph.rados_url("blocks"));
-    upgrade_while_rendering(&last, Some(&store), &KEEPERS);
+    upgrade_while_rendering(&last, Some(&store));
 }
 
 /// The mounts keep the last release throughout.
@@ -87,13 +101,11 @@ fn a_farm_of_the_last_release_gains_keepers_while_it_renders() {
 }
 
 /// `mount-0` keeps the last release throughout.
-fn upgrade_while_rendering(last: &Release, store: Option<&str>, keepers: &[&str]) {
+fn upgrade_while_rendering(last: &Release, store: Option<&str>) {
     let (this, next) = (&Release::this(), &Release::next());
     assert_ne!(last.version(), this.version());
     let mut options = store.map_or(Vec::new(), |url| vec!["--store", url]);
-    options.extend(keepers.is_empty().then_some(WITHOUT_KEEPERS));
-    // With keepers, the store has only the index of a log's segments.
-    let logs = if keepers.is_empty() { "log/" } else { "index/" };
+    options.push(WITHOUT_KEEPERS);
     let farm = Farm::start(last, &options);
     let cluster = &farm.cluster;
     let store = store.map_or(cluster.dir().join("store").display().to_string(), String::from);
@@ -113,7 +125,7 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>, keepers: &[&str]
     let assert_is_held_back_by = |it| assert_is_refused(&format!("{it} runs {}", last.version()));
 
     for release in [this, last] {
-        for process in [&SERVERS[..], keepers, &GATEWAYS, &MOUNTS[1..]].concat() {
+        for process in [&SERVERS[..], &GATEWAYS, &MOUNTS[1..]].concat() {
             under_load(process, &|| farm.replace(process, release));
         }
     }
@@ -127,9 +139,6 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>, keepers: &[&str]
             farm.replace(process, next);
         });
     }
-    for process in keepers {
-        under_load(process, &|| farm.replace(process, next));
-    }
     under_load("gateway-1", &|| {
         farm.replace("gateway-1", last);
         assert_is_held_back_by("gateway-1");
@@ -137,14 +146,14 @@ fn upgrade_while_rendering(last: &Release, store: Option<&str>, keepers: &[&str]
     });
 
     under_load("none", &|| {
-        assert!(!has_the_level_of_tests(&store, logs));
+        assert!(!has_the_level_of_tests(&store, "log/"));
         eventually("the level is raised", || {
             farm.command(next, &["upgrade"]).status().unwrap().success()
         });
         eventually("every server has the new level", || {
             cluster.status().servers.iter().all(|server| server.level == Level::OF_TESTS)
         });
-        eventually("a log has the new level", || has_the_level_of_tests(&store, logs));
+        eventually("a log has the new level", || has_the_level_of_tests(&store, "log/"));
     });
     // The stand-ins replay logs of both levels.
     for process in [&SERVERS[..], &GATEWAYS[..1]].concat() {
