@@ -18,6 +18,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The log's interface](log-interface.md) | Two logs behind one shard, and what must wait for the drain |
 | [The keeper's process](keeper-process.md) | Its credential, its commands, and who may found keepers |
 | [Keepers by default](keepers-by-default.md) | What `up`, `format` and `upgrade` do, and the cases that assumed a log of objects |
+| [No clients before keepers](no-clients-before-keepers.md) | Why a new file system waits for them |
 | [Keepers under load](keepers-as-the-default.md) | Slow members, appends that overlap, and what the simulator found |
 | [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
 | [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
@@ -192,6 +193,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The tests with keepers, reviewed](review-of-tests-with-keepers.md) | A verdict on each test that changed when keepers became the default |
 | [The checks with keepers](checks-with-keepers.md) | Four unsteady tests, and what the black box still condemns |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
+| [The state of 0.4.0](state-of-0.4.0.md) | What has been checked, which tests changed, and what is left |
 | [The tests of 0.4.0, reviewed](review-of-tests-for-0.4.0.md) | Which changed tests and promises are weaker, and what was put back |
 | [The tests of 0.3.0, reviewed](review-of-tests-for-0.3.0.md) | Which changed tests are as strict, and which are not |
 | [The runs of the checks](runs-of-the-checks.md) | What each found |
