@@ -53,7 +53,7 @@ No test of faults was given a longer limit, a lighter load or another seed. None
 
 ## What came of it
 
-- D7, B7 and N76 keep their words in [the list of promises](audit-of-the-promises.md). Their breaches, and the flood's missing bound, are the known issues P4691 to P4694. None has a test yet.
+- D7, B7 and N76 keep their words in [the list of promises](../testing/promises.md). Their breaches, and the flood's missing bound, are the known issues P4691 to P4694. None has a test yet.
 - The hoarder of locks goes on with holds until it is refused at 131,072.
 - The farm that goes forward and back and raises its level is without keepers again, as it was. With them it could not pass, since the level of tests has none. A new test takes a farm with keepers forward and back.
 - Two things are not put back: the refusal of `baton keepers add` beside a gateway that reads fewer levels, and the condition in `has_its_share`.
