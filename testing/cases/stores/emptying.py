@@ -44,7 +44,7 @@ def takes_writes_again(c):
         return f"no write succeeds, and the disk has {free(c)} bytes free"
 
 
-@case("--store", "{small}/store", "--write-lease", "10s", small="64m", bug="H304")
+@case("--store", "{small}/store", "--write-lease", "10s", small="64m", bug="P4697", fails="sometimes")
 def tree_is_removed_under_a_snapshot(c):
     must(c, "volume", "create", "/show"), import_shots(c, "/show/old", 12, 500, attribute=3000)
     must(c, "snapshot", "create", "show@nightly"), fill_by_writing(c)

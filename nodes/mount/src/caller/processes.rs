@@ -320,6 +320,11 @@ pub fn start_of(thread: u32) -> Option<Moment> {
     Some(Moment(field(&read_about(thread, "stat")?, STARTED)?.parse().ok()?))
 }
 
+/// What a thread's descriptor has open, if that is on `device`.
+pub fn node_of(thread: u32, descriptor: i32, device: Device) -> Option<NodeId> {
+    baton_fuse::node_at(format!("/proc/{thread}/fd/{descriptor}").as_ref(), device).ok()?
+}
+
 /// What tells one of a thread's system calls from most others: its number, its arguments, and where
 /// it was made. It is empty if we may not look, and `None` while the thread runs.
 pub fn call_of(thread: u32) -> Option<String> {

@@ -17,10 +17,10 @@ use tokio::sync::Notify;
 
 use super::register::{Entry, Place, Register, RegisterEstate, Slot, Standing};
 use super::roll::Roll;
-use super::shares::{Charge, Shares};
 use super::spans::Spans;
 use super::taking::Taking;
 use crate::caller::processes;
+use crate::shares::{Charge, Shares};
 
 /// A lock, and the descriptor through which it was taken.
 #[derive(Clone, Copy)]

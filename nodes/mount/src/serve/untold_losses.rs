@@ -86,9 +86,7 @@ fn is_in_a_syncfs(device: Device) -> bool {
     let waits = |thread| {
         let call = caller::processes::call_of(thread)?;
         let (descriptor, _) = call.strip_prefix(&syncfs)?.split_once(' ')?;
-        let link =
-            format!("/proc/{thread}/fd/{}", u64::from_str_radix(descriptor, 16).ok()? as i32);
-        baton_fuse::node_at(link.as_ref(), device).ok()?
+        caller::processes::node_of(thread, u64::from_str_radix(descriptor, 16).ok()? as i32, device)
     };
     (0..LOOKS_FOR_A_SYNCFS).any(|look| {
         std::thread::sleep(look * BETWEEN_LOOKS);

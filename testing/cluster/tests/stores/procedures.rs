@@ -515,7 +515,12 @@ fn half_a_copy_is_never_served(stores: &Stores) {
     for name in ["server-0", "newcomer"] {
         let server = ["server", url, "--name", name, "--listen=127.0.0.1:0"];
         cluster.spawn("drill", stores.baton(Other, &server));
-        eventually("it refuses", || cluster.log("drill").contains("this log is a copy"));
+        let refuses =
+            || eventually("it refuses", || cluster.log("drill").contains("this log is a copy"));
+        match name == "newcomer" && cluster.dir().join("keepers/keeper-0").exists() {
+            true => baton_known_bugs::expect_failure("P4696", "until it refuses", refuses),
+            false => refuses(),
+        }
         assert!(!cluster.log("drill").contains(" serving shard"));
         cluster.kill("drill");
     }

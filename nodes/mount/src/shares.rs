@@ -57,7 +57,7 @@ impl Shares {
         Charge { shares: self.clone(), user, what: Charged::File(id) }
     }
 
-    pub(super) fn charge_ranges(&self, user: u32, count: usize) -> Charge {
+    pub fn charge_ranges(&self, user: u32, count: usize) -> Charge {
         self.0.lock().by_user.take(user.into(), RANGE * count);
         Charge { shares: self.clone(), user, what: Charged::Ranges(count) }
     }
