@@ -28,7 +28,7 @@ The test of the core judged its record by the rules that exist, and added none f
 - U7, P307 and U31 have had no attempt that was built. W3106 is half mended: the count is no longer a false sum, but it is 1, and the case that found it still fails.
 - The render night has not been run on RADOS under faults.
 - Most new cases have run 20 times. Those of seats, of Linux 6.1, of systemd, of prepared trees and of the last finds have run between 2 and 15 times.
-- The costs of single fixes have not been timed. These most need it: a loop of `open`, `flock` and `close`; a sudden crowd with TLS; a sequential read of a file that is tethered; and large listings to many mounts.
+- The fixes have been timed [only together](cost-of-0.4.0.md). These costs are not timed: a sudden crowd with TLS; a sequential read of a file that is tethered; and large listings to many mounts.
 - The first full suite was started on a machine with a load of over 200, and was ended after 2,522 of 3,165 tests, with about 22 failures. Among them were W4671, H4661, H4662 and P4690.
 
 ## Leads
