@@ -21,6 +21,7 @@ The test of the core judged its record by the rules that exist, and added none f
 - The main campaign of the simulator allows seed 920 one symptom, as the expected failure of [H4672](bugs/H4672-leaves-that-are-loaded-in-turn.md). That file also has two changes of the harness.
 - H3003's two cases restart the shards twice more in their set-up. The scenario that failed is kept, as the case of [P4690](bugs/P4690-idle-shard-on-an-older-store.md).
 - Four tests that failed in the full suite are marked as [open bugs'](bugs/W4698-what-the-full-suite-found.md), with their assertions unchanged.
+- U28's case of gateways and relays greets with wire 20, since 18 is no longer spoken. W208's case has a space inside an address in place of one before it, which is now allowed. Both ask as much as before.
 - W4003's new story waits a read lease after it has set its quota, since a shard that has not heard from the others may pass one. It has not been seen to fail without its fix.
 
 ## What is not done

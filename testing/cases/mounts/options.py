@@ -42,7 +42,7 @@ def path_after_the_servers_is_ignored(c):
 def malformed_address_is_skipped_if_another_answers(c):
     good = servers(c)[0]
     assert run(BATON, "status", "--cluster", f"{good},127.0.0.1:1") == 0, "a server that is down is no mistake"
-    for number, bad in enumerate(["", "127.0.0.1", "127.0.0.1:", "127.0.0.1:74200", "127.0.0.1:1/shows", " 127.0.0.1:1"]):
+    for number, bad in enumerate(["", "127.0.0.1", "127.0.0.1:", "127.0.0.1:74200", "127.0.0.1:1/shows", "127.0.0.1 :1"]):
         for command in (["status"], ["where", "/"], ["where", c.a], ["fsck"]):
             if run(BATON, *command, "--cluster", f"{good},{bad}") == 0:
                 return f"`baton {command[0]}` took the address {bad!r}"

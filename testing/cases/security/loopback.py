@@ -37,7 +37,7 @@ def another_user_works_by_a_mount_or_with_a_credential(c):
 def answer_to_a_survey(address, route):
     host, port = address.rsplit(":", 1)
     with socket.create_connection((host, int(port)), timeout=30) as link:
-        link.sendall(b"BATN" + struct.pack("<HHI", 18, route, 3) + bytes(3))
+        link.sendall(b"BATN" + struct.pack("<HHI", 20, route, 3) + bytes(3))
         answer = link.makefile("rb")
         return answer.read(struct.unpack("<8xI", answer.read(12))[0])
 
