@@ -3,6 +3,7 @@
 mod catch_up;
 pub(crate) mod read;
 mod readahead;
+mod streams;
 mod write_back;
 
 use std::ops::Range;

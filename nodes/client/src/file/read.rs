@@ -9,7 +9,6 @@ use baton_protocol::codec::Damaged;
 use baton_protocol::{BlockId, Error as Refusal, Extent, Id, Op, Source, WINDOW, block};
 use bytes::Bytes;
 
-use super::readahead::AHEAD_MAX;
 use crate::blocks::{Block, Fault, Stripe};
 use crate::driver::{Driver, TINY_FILE};
 use crate::{Error, File, Result};
@@ -196,30 +195,6 @@ impl File {
             };
             if let Some(view) = view {
                 return Ok(view);
-            }
-        }
-    }
-
-    fn read_ahead(&self, read: &View) {
-        let driver = self.client.driver();
-        let limit = AHEAD_MAX.min(driver.blocks.capacity() as u64 / 4);
-        let ahead = self.readahead.lock().ahead_of(read.range.clone(), limit);
-        if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
-            && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
-        {
-            claim(driver, self.id, view.range, view.extents);
-        }
-        // Such a file would push all else out of the cache, and then its own start. Its memory is used again instead.
-        if read.size > driver.blocks.capacity() as u64
-            && let Some(passed) = { self.readahead.lock().passed() }
-            && let Some(view) = driver.with(|core| core.cached_view(self.id, passed))
-        {
-            for extent in view.extents {
-                if let Source::Block { block: id, at, block_len: len, hash } = extent.source
-                    && u64::from(at) + extent.len == u64::from(len)
-                {
-                    driver.blocks.evict(Block { id, file: self.id, len, hash });
-                }
             }
         }
     }
