@@ -4,7 +4,9 @@
 //! 64 KiB is one of its subtrees. In the stored object each stripe is followed by its proof: the
 //! hashes of the sibling subtrees on the way from the stripe to the root. So one ranged read
 //! fetches a tile together with all that is needed to check it, and neither the store nor any
-//! cache or machine on the way has to be trusted.
+//! cache or machine on the way has to be trusted. A gateway can prove [finer parts](part).
+
+pub mod part;
 
 use std::fmt;
 use std::ops::Range;
@@ -15,6 +17,7 @@ use blake3::hazmat::{
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
+pub use self::part::{PartRead, Span};
 use crate::WINDOW;
 use crate::codec::Damaged;
 
@@ -63,7 +66,7 @@ pub fn encode(pieces: &[impl AsRef<[u8]>]) -> (Bytes, BlockHash) {
         .map(|range| range.start as usize..(range.end - proof_len(len)) as usize)
         .collect();
     let mut level: Vec<ChainingValue> = (payloads.iter().zip(0..))
-        .map(|(payload, number)| hash_stripe(number, &object[payload.clone()]))
+        .map(|(payload, number)| hash_subtree(number * STRIPE, &object[payload.clone()]))
         .collect();
     for height in 0.. {
         for (number, payload) in payloads.iter().enumerate() {
@@ -101,18 +104,10 @@ pub fn decode(
     block_len: u32,
     mut read: Bytes,
 ) -> Result<Vec<Bytes>, Damaged> {
-    let proof_len = proof_len(block_len) as usize;
-    stripes
-        .map(|number| {
-            let len = u64::from(block_len).saturating_sub(number * STRIPE).min(STRIPE) as usize;
-            if len == 0 || read.len() < len + proof_len {
-                return Err(Damaged::Truncated);
-            }
-            let (payload, proof) = (read.split_to(len), read.split_to(proof_len));
-            let is_genuine = root_by_proof(number, block_len, &payload, &proof) == Some(hash);
-            is_genuine.then_some(payload).ok_or(Damaged::Hash)
-        })
-        .collect()
+    let [start, end] = [stripes.start, stripes.end].map(|it| (it * STRIPE) as u32);
+    let stored = object_range(stripes, block_len);
+    read.truncate(stored.end.saturating_sub(stored.start) as usize);
+    part::check(hash, Span { start, end: end.min(block_len) }, block_len, read)
 }
 
 /// One hash for each level of the tree above the stripes. A block of one stripe needs no proof.
@@ -121,16 +116,18 @@ const fn proof_len(block_len: u32) -> u64 {
     height as u64 * blake3::OUT_LEN as u64
 }
 
-fn hash_stripe(number: u64, payload: &[u8]) -> ChainingValue {
-    blake3::Hasher::new().set_input_offset(number * STRIPE).update(payload).finalize_non_root()
+fn hash_subtree(offset: u64, payload: &[u8]) -> ChainingValue {
+    blake3::Hasher::new().set_input_offset(offset).update(payload).finalize_non_root()
 }
 
-/// The hash that the block has if this stripe and its proof are genuine.
-fn root_by_proof(number: u64, block_len: u32, payload: &[u8], proof: &[u8]) -> Option<BlockHash> {
-    let Some((top, below)) = proof.as_chunks().0.split_last() else {
-        return Some(BlockHash(blake3::hash(payload).into()));
-    };
-    let (mut ours, mut place) = (hash_stripe(number, payload), number);
+/// The hash that a block of several stripes has, if the stripe at this place has our hash and its proof is genuine.
+fn root_by_proof(
+    mut place: u64,
+    block_len: u32,
+    mut ours: ChainingValue,
+    proof: &[u8],
+) -> Option<BlockHash> {
+    let (top, below) = proof.as_chunks().0.split_last()?;
     let mut last_place = (u64::from(block_len) - 1) / STRIPE;
     for sibling in below {
         if place % 2 == 1 {

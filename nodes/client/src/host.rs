@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_net::problems::Report;
+use baton_protocol::block::{PartRead, Span};
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::pack::PackId;
-use baton_protocol::store::{Condition, StoreError, StoreOp, StoreResult};
+use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult};
 use baton_protocol::{
     BlockId, Id, Leases, NextBatch, Original, SessionId, ShardId, Tick, Timestamp,
 };
@@ -72,6 +73,12 @@ pub trait Host: Send + Sync + 'static {
     /// One attempt to read or to discard a file's block.
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
 
+    /// One attempt to read a part of a file's block. `None` if the block is missing.
+    fn read_part(&self, read: PartRead) -> BoxFuture<'static, Result<Option<Proven>, StoreError>> {
+        let stored = self.store(read.of_the_store());
+        Box::pin(async move { Ok(Proven::of_reply(read, stored.await?)) })
+    }
+
     /// One attempt to create a file's block.
     fn upload(&self, upload: Upload) -> Uploading;
 
@@ -118,6 +125,21 @@ pub trait Host: Send + Sync + 'static {
 
     /// Tells the operators of a failure that no server can see. It may be called at every failure.
     fn report(&self, _: Report) {}
+}
+
+/// What is said to be the [proven form](baton_protocol::block::part) of a span. It has not been checked.
+#[derive(Clone, Debug)]
+pub struct Proven {
+    pub span: Span,
+    pub body: Bytes,
+}
+
+impl Proven {
+    /// From the reply to [`PartRead::of_the_store`]. `None` if the block is missing.
+    pub(crate) fn of_reply(read: PartRead, reply: StoreReply) -> Option<Proven> {
+        let StoreReply::Found { body, .. } = reply else { return None };
+        Some(Proven { span: read.wanted.in_whole_stripes(read.block_len), body })
+    }
 }
 
 /// A block on its way to the store.

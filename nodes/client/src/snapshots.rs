@@ -7,7 +7,7 @@ use baton_protocol::snapshot::{
 use baton_protocol::{Extent, Id, Layout, Name, Op, Outcome, Timestamp};
 use bytes::Bytes;
 
-use crate::blocks::Fault;
+use crate::blocks::{Fault, Intent};
 use crate::file::read::{claim, gather};
 use crate::{Client, Error, Result};
 
@@ -85,8 +85,10 @@ impl Client {
         extents: &[Extent],
     ) -> Result<Option<Vec<Bytes>>> {
         let driver = self.driver();
-        let pieces = extents.iter().flat_map(|it| claim(driver, file, it.offset..it.end(), [it]));
-        match gather(pieces.collect()).await {
+        let pieces = extents
+            .iter()
+            .flat_map(|it| claim(driver, file, it.offset..it.end(), [it], Intent::Read));
+        match gather(driver, pieces.collect()).await {
             Ok(bytes) => Ok(Some(bytes)),
             Err(Fault::Missing(_) | Fault::Failed(Error::Damaged { .. })) => Ok(None),
             Err(Fault::Failed(error)) => Err(error),

@@ -9,6 +9,8 @@
 //! | [`link`] | One client's connection. All of its calls run in one task, so a call crosses no thread |
 //! | [`budget`] | The memory that calls may hold, by link, by credential and in all |
 //! | [`cache`] | Hot ranges of blocks, each fetched once however many ask |
+//! | [`reads`] | What is sent for a read of a block |
+//! | [`queue`] | For how long what it sends now waits behind what it has sent |
 //! | [`packs`] | Quiet directories' listings and small files, which it gets from their shards |
 //! | [`uploads`] | The blocks that it has created and has not yet seen committed |
 //! | [`delays`] | The sessions whose uploads it keeps waiting |
@@ -22,6 +24,8 @@ pub mod delays;
 mod heat;
 mod link;
 mod packs;
+mod queue;
+mod reads;
 pub mod uploads;
 mod usage;
 
@@ -51,6 +55,7 @@ use crate::cache::Cache;
 use crate::delays::{Delays, SLOW, Wait};
 use crate::heat::Heat;
 use crate::packs::Packs;
+use crate::queue::Queue;
 use crate::uploads::{AUDIT_GAP, Uploads};
 
 /// Less than a client waits for a probe, so that probes do not pile up while the store is away.
@@ -104,6 +109,7 @@ pub struct Gateway {
     questions: Mutex<BTreeSet<Tick>>,
     delays: Mutex<Delays>,
     heat: Mutex<Heat>,
+    queue: Mutex<Queue>,
     /// The puts under way. One whose block is discarded is given up, so that it frees its place.
     puts: Mutex<BTreeMap<(Id, BlockId), AbortHandle>>,
     counts: Counts,
@@ -146,6 +152,7 @@ impl Gateway {
             questions: Mutex::default(),
             delays: Mutex::default(),
             heat: Mutex::default(),
+            queue: Mutex::default(),
             puts: Mutex::default(),
             counts: Counts::default(),
             backend,
@@ -212,20 +219,13 @@ impl Gateway {
         }
         let reply = match request {
             Request::Read { file, block, offset, len, fresh, may_go_elsewhere } => {
-                if may_go_elsewhere && self.heat.lock().is_hot(clock::tick(), (file, block), len) {
-                    return Ok((Reply::Hot, Vec::new()));
-                }
                 if fresh {
                     self.cache.forget(file, block);
                 }
-                let range = offset.into()..u64::from(offset) + u64::from(len);
-                let Some(pieces) = self.cache.read(file, block, range).await? else {
-                    return Ok((Reply::Missing, Vec::new()));
-                };
-                let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
-                self.counts.reads.fetch_add(1, Relaxed);
-                self.counts.read_bytes.fetch_add(bytes, Relaxed);
-                return Ok((Reply::Found, pieces));
+                return self.read_stored((file, block), offset, len, may_go_elsewhere).await;
+            }
+            Request::Part { read, round_trip, may_go_elsewhere } => {
+                return self.read_part(read, round_trip, may_go_elsewhere).await;
             }
             Request::Pack { pack, offset, len } => {
                 let range = offset as usize..offset as usize + len as usize;
@@ -233,10 +233,11 @@ impl Gateway {
                 else {
                     return Ok((Reply::Missing, Vec::new()));
                 };
-                self.counts.reads.fetch_add(1, Relaxed);
-                self.counts.read_bytes.fetch_add(len.into(), Relaxed);
                 // A slice would keep all of an evicted pack in memory.
-                return Ok((Reply::Found, vec![Bytes::copy_from_slice(&pack[range])]));
+                return Ok((
+                    Reply::Found,
+                    self.counted(vec![Bytes::copy_from_slice(&pack[range])]),
+                ));
             }
             Request::Write { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
@@ -250,7 +251,7 @@ impl Gateway {
                 self.check_owner(caller, block, secret)?;
                 self.create(caller, file, block, None, Contents::Copy(original)).await?
             }
-            Request::Announce { .. } => unreachable!("the link answers it"),
+            Request::Announce { .. } | Request::Echo => unreachable!("the link takes it"),
             Request::Discard { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
                 self.puts.lock().remove(&(file, block)).inspect(AbortHandle::abort);

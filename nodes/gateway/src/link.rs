@@ -17,7 +17,7 @@ use baton_net::blocks::{
     Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Progress, Reply, Request,
 };
 use baton_net::greeting::Welcome;
-use baton_net::{Connection, Error};
+use baton_net::{Connection, Error, clock};
 use baton_protocol::block::OBJECT_MAX;
 use bytes::Bytes;
 use futures::channel::mpsc;
@@ -28,6 +28,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Room};
+use crate::queue::Sounding;
 use crate::{Caller, Gateway, Usage};
 
 /// A client that takes longer than this to send or to take one frame, or to accept an invitation,
@@ -51,6 +52,9 @@ struct Link<'a> {
     /// The bytes of all frames so far.
     bytes_in: AtomicUsize,
     bytes_out: AtomicUsize,
+    /// The call whose answer has asked for an echo that has not come yet.
+    sounding: Mutex<Option<(u64, Sounding)>>,
+    number: u64,
 }
 
 /// Gives `transfer` up once the count of bytes that `moved` gives all but stands still.
@@ -100,6 +104,8 @@ pub async fn serve(
         received: Mutex::default(),
         bytes_in: AtomicUsize::new(0),
         bytes_out: AtomicUsize::new(0),
+        sounding: Mutex::default(),
+        number: fastrand::u64(..),
     };
     let ((arrive, arrived), (answer, answered)) = (mpsc::unbounded(), mpsc::unbounded());
     let ((reads, waiting_reads), (writes, waiting_writes)) = (Waiting::new(), Waiting::new());
@@ -189,6 +195,11 @@ impl<'a> Link<'a> {
                 return Err(Error::TooLong(cost as usize));
             } else if len > 0 && !is_upload {
                 return Err(Error::Junk);
+            } else if call.request == Request::Echo {
+                let asked = self.sounding.lock().take_if(|(number, _)| *number == call.number);
+                let (_, sounding) = asked.ok_or(Error::Junk)?;
+                self.gateway.queue.lock().echoed(clock::tick(), self.number, sounding);
+                continue;
             }
             self.under_way.send_modify(|calls| *calls += 1);
             let _call = self.usage.begin(is_upload);
@@ -263,7 +274,7 @@ impl<'a> Link<'a> {
         mut answered: mpsc::UnboundedReceiver<Answered<'_>>,
     ) -> Result<Infallible, Error> {
         loop {
-            let (reply, body, _room) = tokio::select! {
+            let (mut reply, body, _room) = tokio::select! {
                 biased;
                 next = answered.next() => {
                     let (number, reply, body, room) = next.ok_or(Error::Closed)?;
@@ -274,8 +285,15 @@ impl<'a> Link<'a> {
             };
             let is_stalled = reply.is_some() && self.gateway.backend.is_stalled();
             let received = std::mem::take(&mut *self.received.lock());
-            let is_crowded =
-                self.gateway.budgets.is_crowded_with(body.iter().map(Bytes::len).sum());
+            let len = body.iter().map(Bytes::len).sum();
+            let is_crowded = self.gateway.budgets.is_crowded_with(len);
+            if let Some((number, Reply::Part { wants_echo, .. })) = &mut reply
+                && let sounding @ None = &mut *self.sounding.lock()
+            {
+                *sounding =
+                    self.gateway.queue.lock().sound(clock::tick(), len).map(|it| (*number, it));
+                *wants_echo = sounding.is_some();
+            }
             let answer = Answer { reply, is_stalled, is_crowded, received };
             let note = |bytes| _ = self.bytes_out.fetch_add(bytes, Relaxed);
             let sending = writer.send_and_tell(&answer, &body, note);

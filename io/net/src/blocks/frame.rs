@@ -18,7 +18,7 @@ const HEADER_MAX: usize = 16 << 10;
 /// Headers are read through a buffer of this size. Larger reads go straight to their destination.
 const BUFFER: usize = 2 << 10;
 /// The reader of a long body is told of its progress after this many bytes, or after so long.
-const PROGRESS: usize = 256 << 10;
+const PROGRESS: usize = super::ECHO_AFTER;
 const PROGRESS_GAP: Duration = Duration::from_millis(5);
 
 /// Some bytes of bodies, and the time that they took to arrive.
@@ -54,7 +54,11 @@ impl FrameReader {
         Ok((codec::decode(&header).map_err(|_| Error::Junk)?, body_len))
     }
 
-    pub async fn body(&mut self, len: usize, progress: impl Fn(Progress)) -> Result<Bytes, Error> {
+    pub async fn body(
+        &mut self,
+        len: usize,
+        mut progress: impl FnMut(Progress),
+    ) -> Result<Bytes, Error> {
         let (mut body, mut told, mut told_at) = (Vec::with_capacity(len), 0, clock::tick());
         while body.len() < len {
             let missing = len - body.len();

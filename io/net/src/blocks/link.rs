@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use super::{Answer, Call, FrameReader, FrameWriter, LINK_WINDOW, Progress, Reply, Request};
+use super::{
+    Answer, Call, ECHO_AFTER, FrameReader, FrameWriter, LINK_WINDOW, Progress, Reply, Request,
+};
 use crate::greeting::Purpose;
 use crate::{Dialer, Error};
 
@@ -32,16 +34,23 @@ pub struct BlockLink {
     /// Writes have a lane of their own, so that a read never waits for a queue of uploads.
     writes: Lane,
     others: Lane,
+    /// Known once the gateway has been greeted.
+    wire: watch::Receiver<Option<u16>>,
 }
 
 struct Lane {
     window: Arc<Semaphore>,
     /// The window bounds it.
-    queue: mpsc::UnboundedSender<u64>,
+    queue: mpsc::UnboundedSender<Queued>,
 }
 
-/// The numbers of the calls that are to be sent.
-type Queue = mpsc::UnboundedReceiver<u64>;
+/// What is to be sent, by the number of its call.
+enum Queued {
+    Call(u64),
+    Echo(u64),
+}
+
+type Queue = mpsc::UnboundedReceiver<Queued>;
 
 #[derive(Default)]
 struct Calls {
@@ -86,17 +95,19 @@ impl BlockLink {
             (Lane { window: Arc::new(Semaphore::new(LINK_WINDOW as usize)), queue }, queued)
         };
         let ((writes, queued_writes), (others, queued_others)) = (lane(), lane());
-        let link = BlockLink { calls: Arc::default(), writes, others };
-        let (calls, invited) = (link.calls.clone(), link.others.queue.downgrade());
+        let (greeted, wire) = watch::channel(None);
+        let link = BlockLink { calls: Arc::default(), writes, others, wire };
+        let (calls, urgent) = (link.calls.clone(), link.others.queue.downgrade());
         tokio::spawn(async move {
             let run = async {
                 let connection = timeout(GREETING, dialer.call_at(&address, purpose));
                 let connection = connection.await??;
+                greeted.send_replace(Some(connection.peer.wire));
                 let (reader, writer) = connection.into_frames()?;
                 tokio::select! {
                     biased;
                     ended = send(writer, &calls, queued_others, queued_writes) => ended,
-                    ended = receive(reader, &calls, invited, heard) => ended,
+                    ended = receive(reader, &calls, urgent, heard) => ended,
                 }
             };
             let Err(error) = run.await;
@@ -109,6 +120,12 @@ impl BlockLink {
 
     pub fn is_broken(&self) -> bool {
         self.calls.lock().failure.is_some()
+    }
+
+    /// The version that both ends speak, or why the link has broken before they have settled on one.
+    pub async fn wire(&self) -> Result<u16, String> {
+        let wire = self.wire.clone().wait_for(Option::is_some).await.ok().and_then(|it| *it);
+        wire.ok_or_else(|| self.calls.lock().failure.clone().unwrap_or_default())
     }
 
     /// Fails only if the link breaks, and then says why. If the future is dropped before the request
@@ -130,7 +147,7 @@ impl BlockLink {
             calls.unanswered.insert(number, call);
             calls.writes += usize::from(request.is_upload());
             // If nobody takes from the queue any more, the link is about to fail all of its calls.
-            let _ = lane.queue.send(number);
+            let _ = lane.queue.send(Queued::Call(number));
         }
         answer.await.map_err(|_| self.calls.lock().failure.clone().unwrap_or_default())
     }
@@ -177,8 +194,10 @@ async fn send(
             next = others.recv() => next,
             next = writes.recv() => next,
         };
-        let number = next.ok_or(Error::Closed)?;
-        let frame = calls.lock().frame(number);
+        let (number, frame) = match next.ok_or(Error::Closed)? {
+            Queued::Call(number) => (number, calls.lock().frame(number)),
+            Queued::Echo(number) => (number, Some((Request::Echo, Bytes::new()))),
+        };
         if let Some((request, body)) = frame {
             writer.send(&Call { number, request }, &[body]).await?;
         }
@@ -188,7 +207,7 @@ async fn send(
 async fn receive(
     mut reader: FrameReader,
     calls: &Mutex<Calls>,
-    invited: mpsc::WeakUnboundedSender<u64>,
+    urgent: mpsc::WeakUnboundedSender<Queued>,
     heard: impl Fn(Sign),
 ) -> Result<Infallible, Error> {
     loop {
@@ -201,7 +220,15 @@ async fn receive(
         if received.bytes > 0 {
             heard(Sign::Sent(received));
         }
-        let progress = |progress| {
+        let (mut echo, mut arrived) = match reply {
+            Some((number, Reply::Part { wants_echo: true, .. })) => (Some(number), 0),
+            _ => (None, 0),
+        };
+        let progress = |progress: Progress| {
+            arrived += progress.bytes as usize;
+            if let Some(number) = echo.take_if(|_| arrived >= len.min(ECHO_AFTER)) {
+                urgent.upgrade().inspect(|queue| _ = queue.send(Queued::Echo(number)));
+            }
             show_life();
             heard(Sign::Received(progress));
         };
@@ -212,7 +239,7 @@ async fn receive(
             Some((number, Reply::Invited)) => {
                 calls.unanswered.get_mut(&number).ok_or(Error::Junk)?.is_invited = true;
                 calls.is_crowded = true;
-                let _ = invited.upgrade().ok_or(Error::Closed)?.send(number);
+                let _ = urgent.upgrade().ok_or(Error::Closed)?.send(Queued::Call(number));
             }
             Some((number, reply)) => {
                 let _ = calls.remove(number).ok_or(Error::Junk)?.caller.send((reply, body));

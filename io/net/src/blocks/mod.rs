@@ -9,6 +9,7 @@ mod link;
 
 use std::time::Duration;
 
+use baton_protocol::block::{PartRead, Span};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::StoreError;
 use baton_protocol::{BlockId, Id, NextBatch, Original};
@@ -25,6 +26,10 @@ pub const LINK_WINDOW: u32 = 32 << 20;
 pub const CALL_COST_MIN: u32 = 64 << 10;
 /// While a link has calls under way and the store answers, a gateway is never quiet for much longer.
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
+/// An answer that asks for an echo gets it when so much of its body has arrived, or all.
+pub const ECHO_AFTER: usize = 256 << 10;
+/// The first wire that has [`Request::Part`].
+pub const WIRE_OF_PARTS: u16 = 21;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
@@ -56,6 +61,11 @@ pub enum Request {
     Pack { pack: PackId, offset: u32, len: u32 },
     /// A write of the bytes that another block has. The reply is [`Reply::Missing`] if that is missing or damaged.
     Copy { file: Id, block: BlockId, secret: SessionSecret, original: Original },
+    /// A part of a block's payload, with its proof. The reply is [`Reply::Part`], or as to a read. The gateway sends
+    /// more than is needed only if its queue is short beside `round_trip`, which is what the client would otherwise wait again.
+    Part { read: PartRead, round_trip: Duration, may_go_elsewhere: bool },
+    /// The answer to the call that has this one's number has arrived. It is not answered.
+    Echo,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +98,11 @@ pub enum Reply {
     Failed(StoreError),
     /// The block is read too much for one gateway. The client asks any, at random.
     Hot,
+    /// The frame's body is the proven form of this span.
+    Part {
+        sent: Span,
+        wants_echo: bool,
+    },
 }
 
 impl Request {
@@ -98,6 +113,10 @@ impl Request {
             | Request::Pack { len, .. }
             | Request::Announce { len, .. } => len,
             Request::Copy { original, .. } => original.object_len().try_into().unwrap_or(u32::MAX),
+            Request::Part { read, .. } if read.is_valid() => {
+                let stored = read.wanted.stored(read.block_len);
+                (stored.end - stored.start) as u32
+            }
             _ => 0,
         };
         CALL_COST_MIN.max(to_come).max(body as u32)
@@ -112,7 +131,8 @@ impl Request {
             | Request::Copy { file, .. }
             | Request::Discard { file, .. } => Some(file),
             Request::Pack { pack, .. } => Some(pack.dir),
-            Request::Announce { .. } | Request::Space | Request::Probe => None,
+            Request::Part { read, .. } => Some(read.file),
+            Request::Announce { .. } | Request::Space | Request::Probe | Request::Echo => None,
         }
     }
 

@@ -13,11 +13,10 @@ use std::time::Duration;
 use baton_client_core::Guessed;
 use baton_protocol::message::Listing;
 use baton_protocol::{Source, block};
-use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::Driver;
-use crate::blocks::{BYTES_IN_FLIGHT, Block, SMALL_BLOCK, Stripe};
+use crate::blocks::{BYTES_IN_FLIGHT, Block, SMALL_BLOCK};
 
 pub(crate) const TINY_FILE: u64 = 2 * block::STRIPE;
 /// A wait is taken to cost as much as fetching this.
@@ -101,15 +100,12 @@ impl Driver {
             .acquire_many(block.len.max(BYTES_IN_FLIGHT / BLOCKS_IN_FLIGHT))
             .await;
         self.look(|_| ()).ok().filter(|()| !self.is_crowded())?;
-        if cache.has_start_of(block) {
+        if cache.knows(block) {
             return Some(Duration::ZERO);
         }
         cache.credit.spend(block.len as usize)?;
-        let (began, stripes) =
-            (self.host.now(), cache.claim(&self.store, block, block::stripes(0..block.len.into())));
-        cache.note_guess(block);
-        let stripes = join_all(stripes.into_iter().map(Stripe::bytes)).await;
-        stripes.iter().all(Result::is_ok).then(|| self.host.now() - began)
+        let began = self.host.now();
+        cache.guess(&self.store, block).await.then(|| self.host.now() - began)
     }
 }
 

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_client_core::{Excerpt, Guessed, View};
+use baton_protocol::block::Span;
 use baton_protocol::codec::Damaged;
-use baton_protocol::{BlockId, Error as Refusal, Extent, Id, Op, Source, WINDOW, block};
+use baton_protocol::{BlockId, Error as Refusal, Extent, Id, Op, Source, WINDOW};
 use bytes::Bytes;
 
-use crate::blocks::{Block, Fault, Stripe};
+use crate::blocks::{Block, Claim, Fault, Intent};
 use crate::driver::{Driver, TINY_FILE};
 use crate::{Error, File, Result};
 
@@ -23,7 +24,15 @@ const ATTEMPTS_MAX: u32 = 64;
 pub(crate) enum Piece {
     Bytes(Bytes),
     Zeros(u64),
-    Stripe(Stripe, Range<usize>),
+    Block(Vec<Claim>),
+    /// Its extent goes beyond its block.
+    Impossible,
+}
+
+impl Piece {
+    fn is_coming(&self) -> bool {
+        matches!(self, Piece::Block(claims) if claims.iter().any(|it| matches!(it, Claim::Coming(_))))
+    }
 }
 
 impl Driver {
@@ -48,17 +57,22 @@ impl File {
         let mut missing: Option<BlockId> = None;
         loop {
             let view = self.whole_view(range.clone(), missing.is_some()).await?;
-            let pieces = claim(self.client.driver(), self.id, view.range.clone(), &view.extents);
+            let pieces = claim(
+                self.client.driver(),
+                self.id,
+                view.range.clone(),
+                &view.extents,
+                Intent::Read,
+            );
             self.read_ahead(&view);
-            let waits =
-                pieces.iter().any(|piece| matches!(piece, Piece::Stripe(Stripe::Coming(..), _)));
+            let waits = pieces.iter().any(Piece::is_coming);
             let (driver, is_tiny) = (self.client.driver(), view.size <= TINY_FILE);
             if waits && is_tiny {
                 let is_lavish = driver.has_bandwidth_to_spare();
                 let files = if is_lavish { Guessed::SmallFiles } else { Guessed::TinyFiles };
                 driver.fetch_neighbours(self.id, files);
             }
-            let gathered = gather(pieces).await;
+            let gathered = gather(driver, pieces).await;
             // The neighbours of a larger file would have slowed its own fetch down.
             let is_lavish = waits && driver.has_bandwidth_to_spare();
             if !is_tiny && (is_lavish || self.readahead.lock().has_taken_whole(waits, view.size)) {
@@ -216,6 +230,7 @@ pub(crate) fn claim(
     file: Id,
     range: Range<u64>,
     extents: impl IntoIterator<Item = impl Borrow<Extent>>,
+    intent: Intent,
 ) -> Vec<Piece> {
     let (mut pieces, mut position) = (Vec::new(), range.start);
     for extent in extents {
@@ -226,17 +241,11 @@ pub(crate) fn claim(
             Source::Inline(ref bytes) => pieces.push(Piece::Bytes(bytes.clone())),
             Source::Hole => pieces.push(Piece::Zeros(extent.len)),
             Source::Block { block, at, block_len: len, hash } => {
-                let wanted = u64::from(at)..u64::from(at) + extent.len;
-                let numbers = block::stripes(wanted.clone());
-                let stripes = driver.blocks.claim(
-                    &driver.store,
-                    Block { id: block, file, len, hash },
-                    numbers.clone(),
-                );
-                pieces.extend(numbers.zip(stripes).map(|(number, stripe)| {
-                    let start = number * block::STRIPE;
-                    let end = (wanted.end - start).min(block::STRIPE);
-                    Piece::Stripe(stripe, wanted.start.saturating_sub(start) as _..end as _)
+                let end = u64::from(at).checked_add(extent.len).filter(|it| *it <= len.into());
+                let block = Block { id: block, file, len, hash };
+                pieces.push(end.map_or(Piece::Impossible, |end| {
+                    let span = Span { start: at, end: end as u32 };
+                    Piece::Block(driver.blocks.claim(&driver.store, block, span, intent))
                 }));
             }
         }
@@ -245,7 +254,7 @@ pub(crate) fn claim(
     pieces
 }
 
-pub(crate) async fn gather(pieces: Vec<Piece>) -> Result<Vec<Bytes>, Fault> {
+pub(crate) async fn gather(driver: &Driver, pieces: Vec<Piece>) -> Result<Vec<Bytes>, Fault> {
     let mut gathered = Vec::with_capacity(pieces.len());
     for piece in pieces {
         match piece {
@@ -253,13 +262,10 @@ pub(crate) async fn gather(pieces: Vec<Piece>) -> Result<Vec<Bytes>, Fault> {
             Piece::Zeros(len) => gathered.extend((0..len).step_by(ZEROS.len()).map(|done| {
                 Bytes::from_static(&ZEROS[..(len - done).min(ZEROS.len() as u64) as usize])
             })),
-            Piece::Stripe(stripe, part) => {
-                let stripe = stripe.bytes().await?;
-                if part.end > stripe.len() {
-                    return Err(Fault::Failed(Error::BadAnswer));
-                }
-                gathered.push(stripe.slice(part));
+            Piece::Block(claims) => {
+                driver.blocks.gather(&driver.store, claims, &mut gathered).await?
             }
+            Piece::Impossible => return Err(Fault::Failed(Error::BadAnswer)),
         }
     }
     Ok(gathered)

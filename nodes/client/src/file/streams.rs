@@ -6,7 +6,7 @@ use baton_protocol::Source;
 use super::read::claim;
 use super::readahead::AHEAD_MAX;
 use crate::File;
-use crate::blocks::Block;
+use crate::blocks::{Block, Intent};
 
 impl File {
     pub(super) fn read_ahead(&self, read: &View) {
@@ -16,7 +16,7 @@ impl File {
         if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
             && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
         {
-            claim(driver, self.id, view.range, view.extents);
+            claim(driver, self.id, view.range, view.extents, Intent::ReadAhead);
         }
         // Such a file would push all else out of the cache, and then its own start. Its memory is used again instead.
         if read.size > driver.blocks.capacity() as u64

@@ -1,5 +1,6 @@
 //! The [`Host`] of real clocks, sockets and stores, on Tokio.
 
+mod prices;
 mod reporter;
 mod routes;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use baton_net::problems::{Problems, Report};
 use baton_net::{Dialer, clock};
+use baton_protocol::block::PartRead;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
@@ -23,7 +25,7 @@ use self::reporter::Reporter;
 use self::routes::RealRoutes;
 use crate::cork;
 use crate::routing::Routes;
-use crate::{Host, Link, Space, Upload, Uploaded, Uploading};
+use crate::{Host, Link, Proven, Space, Upload, Uploaded, Uploading};
 
 /// One is enough for all the clients of a process.
 pub struct RealHost {
@@ -178,6 +180,10 @@ impl Host for RealHost {
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.routes.clone().execute(op, false).boxed()
+    }
+
+    fn read_part(&self, read: PartRead) -> BoxFuture<'static, Result<Option<Proven>, StoreError>> {
+        self.routes.clone().read_part(read).boxed()
     }
 
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::blocks::{BlockLink, Progress, Reply, Request, Sign};
+use baton_net::blocks::{BlockLink, Progress, Reply, Request, Sign, WIRE_OF_PARTS};
 use baton_net::greeting::Purpose;
 use baton_net::security::SessionSecret;
 use baton_net::{Dialer, clock};
+use baton_protocol::block::PartRead;
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::{BlockId, Tick};
@@ -20,8 +21,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use super::prices::Prices;
 use crate::routing::{Failure, Routes, route};
-use crate::{BlockCopy, Copied, Space, Upload, Uploaded};
+use crate::{BlockCopy, Copied, Proven, Space, Upload, Uploaded};
 
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
@@ -29,6 +31,7 @@ pub(crate) struct RealRoutes {
     dialer: Dialer,
     store: Option<(RouteId, Arc<dyn Store>)>,
     router: Arc<Mutex<Router>>,
+    prices: Arc<Mutex<Prices>>,
     known: Mutex<Known>,
     /// Each upload that is under way has a clone. Whichever call dials a link, uploads may need it.
     uploading: Arc<()>,
@@ -59,6 +62,7 @@ impl RealRoutes {
     pub fn new(dialer: Dialer, store: Option<Arc<dyn Store>>) -> Arc<RealRoutes> {
         Arc::new(RealRoutes {
             router: Arc::new(Mutex::new(Router::new(dialer.cluster().leases))),
+            prices: Arc::default(),
             known: Mutex::default(),
             uploading: Arc::default(),
             store: store.map(|store| (RouteId::of("the store"), store)),
@@ -69,14 +73,30 @@ impl RealRoutes {
 
     /// Reads or discards a block. A `fresh` read passes by the gateways' caches.
     pub async fn execute(self: Arc<Self>, op: StoreOp, fresh: bool) -> StoreResult {
+        let attempt =
+            |route, may_go_elsewhere| self.attempt(route, &op, (fresh, may_go_elsewhere && !fresh));
+        self.travel_round_heat(op.key(), attempt).await
+    }
+
+    pub async fn read_part(self: Arc<Self>, read: PartRead) -> Result<Option<Proven>, StoreError> {
+        let attempt = |route, may_go_elsewhere| self.attempt_part(route, read, may_go_elsewhere);
+        self.travel_round_heat(&read.block.key(read.file), attempt).await
+    }
+
+    /// An attempt is told whether it may go elsewhere, and then gives `None` if the block is too hot for its route.
+    async fn travel_round_heat<T, F: Future<Output = Result<Option<T>, Failure>>>(
+        self: &Arc<Self>,
+        key: &str,
+        attempt: impl Fn(RouteId, bool) -> F,
+    ) -> Result<T, StoreError> {
         let has_a_choice = self.dialer.cluster().gateways.len() != 1;
-        let attempt = |route| self.attempt(route, &op, (fresh, has_a_choice && !fresh));
-        if let Some(reply) = self.travel(op.key(), Weight::Light, attempt).await? {
+        if let Some(reply) = self.travel(key, Weight::Light, |it| attempt(it, has_a_choice)).await?
+        {
             return Ok(reply);
         }
         // Routes are ranked by a hash, so any key that differs each time draws one at random.
-        let attempt = |route| self.attempt(route, &op, (fresh, false));
-        let reply = self.travel(&clock::tick().0.to_string(), Weight::Light, attempt).await?;
+        let key = clock::tick().0.to_string();
+        let reply = self.travel(&key, Weight::Light, |it| attempt(it, false)).await?;
         Ok(reply.expect("only a read that may go elsewhere is sent there"))
     }
 
@@ -216,6 +236,39 @@ impl RealRoutes {
         }
     }
 
+    /// The same for a part. The store, and a gateway of the last release, send whole stripes.
+    async fn attempt_part(
+        &self,
+        route: RouteId,
+        mut read: PartRead,
+        may_go_elsewhere: bool,
+    ) -> Result<Option<Option<Proven>>, Failure> {
+        if self.store_at(route).is_some() || self.wire(route).await? < WIRE_OF_PARTS {
+            let reply =
+                self.attempt(route, &read.of_the_store(), (false, may_go_elsewhere)).await?;
+            return Ok(reply.map(|reply| Proven::of_reply(read, reply)));
+        }
+        let (began, extra) = (clock::tick(), read.wanted.len() - read.needed.len());
+        if !read.needed.is_empty() && !self.prices.lock().are_worth_it(began, extra) {
+            read.wanted = read.needed;
+        }
+        let round_trip = self.prices.lock().round_trip();
+        let request = Request::Part { read, round_trip, may_go_elsewhere };
+        match self.carry(route, request, Bytes::new()).await? {
+            (Reply::Part { sent, .. }, body) => {
+                let now = clock::tick();
+                self.prices.lock().waited(now, now - began);
+                if sent != read.wanted {
+                    self.router.lock().heard_of_a_crowd(now);
+                }
+                Ok(Some(Some(Proven { span: sent, body })))
+            }
+            (Reply::Missing, _) => Ok(Some(None)),
+            (Reply::Hot, _) if may_go_elsewhere => Ok(None),
+            _ => Err(unfitting()),
+        }
+    }
+
     async fn attempt_upload(&self, route: RouteId, upload: &Upload) -> Result<Uploaded, Failure> {
         if let Some(store) = self.store_at(route) {
             self.ask_the_store(route, store, upload.clone().into_put()).await?;
@@ -276,29 +329,39 @@ impl RealRoutes {
         request: Request,
         body: Bytes,
     ) -> Result<(Reply, Bytes), Failure> {
-        let gone = || Failure::Unreachable("the gateway has left the cluster".into());
         let link = self.link(route).ok_or_else(gone)?;
         tracing::trace!("to a gateway: {request:?}");
-        let answer =
-            link.call(request, body).await.inspect_err(|why| self.warn(Warning::Unreachable, why));
-        match answer.map_err(Failure::Unreachable)? {
+        match link.call(request, body).await.map_err(|why| self.unreachable(why))? {
             (Reply::Failed(error), _) => Err(Failure::Store(error)),
             answer => Ok(answer),
         }
+    }
+
+    async fn wire(&self, route: RouteId) -> Result<u16, Failure> {
+        self.link(route).ok_or_else(gone)?.wire().await.map_err(|why| self.unreachable(why))
+    }
+
+    fn unreachable(&self, why: String) -> Failure {
+        self.warn(Warning::Unreachable, &why);
+        Failure::Unreachable(why)
     }
 
     fn link(&self, route: RouteId) -> Option<Arc<BlockLink>> {
         let mut known = self.known.lock();
         let Peer { address, link } = known.peers.get_mut(&route)?;
         if link.as_ref().is_none_or(|link| link.is_broken()) {
-            let (_context, router) = (self.runtime.enter(), self.router.clone());
+            let _context = self.runtime.enter();
+            let (router, prices) = (self.router.clone(), self.prices.clone());
             let heard = move |sign| {
                 let (now, mut router) = (clock::tick(), router.lock());
                 let (direction, Progress { bytes, took }) = match sign {
                     Sign::Life => return router.heard(now, route),
                     Sign::Crowded => return router.heard_of_a_crowd(now),
                     Sign::Sent(progress) => (Direction::Up, progress),
-                    Sign::Received(progress) => (Direction::Down, progress),
+                    Sign::Received(progress) => {
+                        prices.lock().received(now, progress);
+                        (Direction::Down, progress)
+                    }
                 };
                 router.carried(now, route, direction, bytes, took);
             };
@@ -340,6 +403,10 @@ impl RealRoutes {
             tracing::warn!("{what}");
         }
     }
+}
+
+fn gone() -> Failure {
+    Failure::Unreachable("the gateway has left the cluster".into())
 }
 
 fn unfitting() -> Failure {

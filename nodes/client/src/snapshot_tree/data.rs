@@ -7,7 +7,7 @@ use baton_protocol::{Extent, Layout};
 use bytes::Bytes;
 
 use super::{PastNode, SnapshotTree, Version};
-use crate::blocks::Fault;
+use crate::blocks::{Fault, Intent};
 use crate::file::read::{LAYOUT_SPAN, claim, gather};
 use crate::{Error, Excerpt, Result};
 
@@ -32,14 +32,26 @@ impl SnapshotTree {
                     self.layout(file.version, start, LAYOUT_SPAN, missing.is_some()).await?;
                 let part = start..range.end.min(layout.covers.end);
                 start = part.end;
-                pieces.extend(claim(driver, file.id(), part.clone(), within(&layout, part)));
+                pieces.extend(claim(
+                    driver,
+                    file.id(),
+                    part.clone(),
+                    within(&layout, part),
+                    Intent::Read,
+                ));
                 if u64::from(len) >= STREAMING && self.goes_on(file, &range) {
                     let ahead = (4 * start).min(AHEAD_MAX).min(driver.blocks.capacity() as u64 / 4);
                     let ahead = start..(start + ahead / 2).next_multiple_of((ahead / 2).max(1));
-                    claim(driver, file.id(), ahead.clone(), within(&layout, ahead));
+                    claim(
+                        driver,
+                        file.id(),
+                        ahead.clone(),
+                        within(&layout, ahead),
+                        Intent::ReadAhead,
+                    );
                 }
             }
-            match gather(pieces).await {
+            match gather(driver, pieces).await {
                 Ok(pieces) => return Ok(pieces),
                 Err(Fault::Failed(error)) => return Err(error),
                 // The snapshot has probably been deleted, which its shard will say.

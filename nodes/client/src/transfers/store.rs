@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use baton_net::problems::{self, Report};
-use baton_protocol::store::{StoreError, StoreOp, StoreReply};
+use baton_protocol::block::PartRead;
+use baton_protocol::store::{StoreError, StoreOp};
 use baton_protocol::{BlockId, Id, Tick};
+use futures::future::BoxFuture;
 
-use crate::{Error, Host, Result, Space};
+use crate::{Error, Host, Proven, Result, Space};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 pub(super) const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -39,25 +41,26 @@ impl Store {
         self.is_closed.store(true, Ordering::Release);
     }
 
-    /// For a read or a discard.
-    pub async fn run(&self, op: StoreOp) -> Result<StoreReply> {
-        let mut attempts = Attempts::NONE;
-        loop {
-            match self.host.store(op.clone()).await {
-                Ok(reply) => return Ok(reply),
-                Err(error) => self.bear_with(&mut attempts, op.key(), error)?,
-            }
-            self.back_off(&mut attempts).await?;
-        }
+    /// `None` if the block is missing.
+    pub async fn read(&self, read: PartRead) -> Result<Option<Proven>> {
+        self.persist(&read.block.key(read.file), || self.host.read_part(read)).await
     }
 
-    /// Waits through an outage as a read does.
     pub async fn space(&self) -> Result<Space> {
+        self.persist("data/", || self.host.space()).await
+    }
+
+    /// Waits through an outage.
+    async fn persist<T>(
+        &self,
+        key: &str,
+        attempt: impl Fn() -> BoxFuture<'static, Result<T, StoreError>>,
+    ) -> Result<T> {
         let mut attempts = Attempts::NONE;
         loop {
-            match self.host.space().await {
-                Ok(space) => return Ok(space),
-                Err(error) => self.bear_with(&mut attempts, "data/", error)?,
+            match attempt().await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => self.bear_with(&mut attempts, key, error)?,
             }
             self.back_off(&mut attempts).await?;
         }
@@ -65,7 +68,8 @@ impl Store {
 
     /// A block that is not discarded counts against a gateway's limits for as long as its hold lasts.
     pub async fn discard(self: Arc<Self>, file: Id, block: BlockId) {
-        drop(self.run(StoreOp::Delete { key: block.key(file) }).await);
+        let key = block.key(file);
+        drop(self.persist(&key, || self.host.store(StoreOp::Delete { key: key.clone() })).await);
     }
 
     /// Tells the operators of a block that the store has lost or corrupted.

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use baton_client::{Host, Link, RealHost, Space, Upload, Uploaded};
+use baton_client::{Host, Link, Proven, RealHost, Space, Upload, Uploaded};
+use baton_protocol::block::PartRead;
 use baton_protocol::message::{Request, ToClient, ToShard};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
@@ -122,6 +123,10 @@ impl Host for AilingHost {
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.real.store(op)
+    }
+
+    fn read_part(&self, read: PartRead) -> BoxFuture<'static, Result<Option<Proven>, StoreError>> {
+        self.real.read_part(read)
     }
 
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {

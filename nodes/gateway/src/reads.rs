@@ -1,0 +1,103 @@
+//! What is sent for a read of a block.
+//!
+//! A client would like all of a small block, since that saves it round trips. But a thousand clients' whole
+//! blocks make a queue, in which each waits far longer. So the gateway, which alone sees them all, sends
+//! more than is needed only while its queue costs no more than a round trip does.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use baton_net::blocks::Reply;
+use baton_net::clock;
+use baton_protocol::block::{PartRead, Span, part};
+use baton_protocol::{BlockId, Id};
+use baton_store::StoreError;
+use bytes::Bytes;
+
+use crate::Gateway;
+
+/// A shorter queue cannot be told from the noise of scheduling.
+const QUEUE_MIN: Duration = Duration::from_millis(1);
+
+/// A reply, and the pieces of its body.
+type Answer = Result<(Reply, Vec<Bytes>), StoreError>;
+
+impl Gateway {
+    pub(crate) async fn read_stored(
+        &self,
+        (file, block): (Id, BlockId),
+        offset: u32,
+        len: u32,
+        may_go_elsewhere: bool,
+    ) -> Answer {
+        if may_go_elsewhere && self.heat.lock().is_hot(clock::tick(), (file, block), len) {
+            return Ok((Reply::Hot, Vec::new()));
+        }
+        let range = offset.into()..u64::from(offset) + u64::from(len);
+        Ok(match self.cache.read(file, block, range).await? {
+            Some(pieces) => (Reply::Found, self.counted(pieces)),
+            None => (Reply::Missing, Vec::new()),
+        })
+    }
+
+    pub(crate) async fn read_part(
+        &self,
+        read: PartRead,
+        round_trip: Duration,
+        may_go_elsewhere: bool,
+    ) -> Answer {
+        let PartRead { file, block, block_len, needed, wanted, .. } = read;
+        if !read.is_valid() {
+            return Err(StoreError::Refused("that is no part of a block".into()));
+        }
+        let sent = if self.has_room(round_trip) { wanted } else { needed };
+        let reply = Reply::Part { sent, wants_echo: false };
+        if sent.is_empty() {
+            return Ok((reply, Vec::new()));
+        } else if may_go_elsewhere
+            && self.heat.lock().is_hot(clock::tick(), (file, block), sent.len())
+        {
+            return Ok((Reply::Hot, Vec::new()));
+        }
+        // What is not sent now is fetched all the same, since this client or another asks for it next.
+        let fetched = wanted.stored(block_len);
+        let Some(pieces) = self.cache.read(file, block, fetched.clone()).await? else {
+            return Ok((Reply::Missing, Vec::new()));
+        };
+        let stored = sent.stored(block_len);
+        let stored = within(pieces, stored.start - fetched.start..stored.end - fetched.start);
+        Ok((reply, self.counted(proven(sent, block_len, stored))))
+    }
+
+    fn has_room(&self, round_trip: Duration) -> bool {
+        self.queue.lock().delay(clock::tick()) <= QUEUE_MIN.max(round_trip.saturating_mul(3) / 2)
+    }
+
+    pub(crate) fn counted(&self, body: Vec<Bytes>) -> Vec<Bytes> {
+        self.counts.reads.fetch_add(1, Relaxed);
+        self.counts.read_bytes.fetch_add(body.iter().map(|it| it.len() as u64).sum(), Relaxed);
+        body
+    }
+}
+
+/// The body is empty if the block is short, so that the client finds it so.
+fn proven(span: Span, block_len: u32, stored: Vec<Bytes>) -> Vec<Bytes> {
+    match &stored[..] {
+        _ if span == span.in_whole_stripes(block_len) => stored,
+        [only] => Vec::from_iter(part::prove(span, block_len, only)),
+        several => Vec::from_iter(part::prove(span, block_len, &several.concat())),
+    }
+}
+
+/// That range of the pieces, as far as they go.
+fn within(pieces: Vec<Bytes>, range: Range<u64>) -> Vec<Bytes> {
+    let mut start = 0;
+    let cut = pieces.into_iter().map(|piece| {
+        let clip = |offset: u64| piece.len().min(offset.saturating_sub(start) as usize);
+        let cut = piece.slice(clip(range.start)..clip(range.end));
+        start += piece.len() as u64;
+        cut
+    });
+    cut.filter(|it| !it.is_empty()).collect()
+}
