@@ -111,6 +111,7 @@ An entry tells what was so when it was written, and older entries use older name
 | | |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | The night at full size, beside its limit, before and after each large change |
+| [A wave on separate machines](wave-on-machines.md) | What smaller reads gain and cost where packets and round trips have a price |
 | [Directories that everybody reads](read-hot-directories.md) | What a crowd cost its shard, and leases that lapse between bursts |
 | [Slow machines](slow-machines.md) | Steering work away from them, cold lookups, and the pause of a move |
 | [Hop by hop](hops.md) | Where a change and a task wait, and how near the floor they are |
