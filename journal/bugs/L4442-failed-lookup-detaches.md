@@ -23,7 +23,7 @@ Every answer passes `Reply::send`. If a lookup fails there, and the table has a 
 Each such failure reads the table of mounts. The same name in another directory also gives `ENOMEM` when its lookup fails.
 
 ## What is left
-A mount that only another namespace has is still detached.
+A mount that only another namespace has was still detached, until [L4447](L4642-mounts-through-a-restart.md) was fixed.
 
 ## Tests
 `failed_lookup_detaches_the_mounts_below_that_name`.

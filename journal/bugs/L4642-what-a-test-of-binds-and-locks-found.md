@@ -1,12 +1,12 @@
 # L4641 to S4650: what a test of binds and locks found
 
 **Found by** an independent test of mounts and locks, at `138d6ad2`. Each find repeated, and passed with its trigger left out. The causes are the tester's, from reading the code.
-L4641 is fixed. The other nine are open, and no fix has been tried, since they came too late in the round.
+L4641 was fixed at once. The other nine came too late in that round, and this page has them as they were found.
 
 **New since 0.3.0** (`48cf456b`) are W4644, H4647, S4650 and the mapper's half of S4646, whose cases pass there. L4642 and H4648 are new in this form: 0.3.0 left such a container with the dead mount, and killed such a reader. The rest are in 0.3.0 too.
 
 ## Mounts
-The open ones have expected failures in `testing/cases/mounts/inner_restarts.py`.
+[Their fixes](L4642-mounts-through-a-restart.md) have a page of their own.
 
 - **L4641.** After a crash of the mount, `baton down` unmounted file systems outside it that had been bound into it recursively. `Local::detach` did not pass `spare_outsiders`. `797f9b77` fixed that, and `baton_down_unmounts_file_systems_outside_a_dead_mount` shows it, under L3210.
 - **L4642.** An orderly restart detaches the own mount of a busy container, within about three tries. Nothing fails, and its files go into the bare shared directory. A revalidation meets the end of the connection, so Linux detaches the mount in every namespace. `note::keep` notes only our own namespace, so `bring_to_light` sees no own mounts and lets the container through. An orderly stop could note the containers' tables first.

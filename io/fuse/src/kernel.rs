@@ -197,7 +197,7 @@ impl Kernel {
     }
 
     /// Whether the connection has ended.
-    pub(crate) fn has_ended(&self) -> bool {
+    pub fn has_ended(&self) -> bool {
         has_ended(self.device.as_fd())
     }
 

@@ -1,6 +1,10 @@
-//! The mounts of this namespace, as `/proc/self/mountinfo` lists them. Reading that asks no mount anything.
+//! The mounts of a namespace, as `/proc/PID/mountinfo` lists them. Reading that asks no mount anything.
 
+use std::collections::BTreeSet;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::ffi::OsString;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
@@ -18,6 +22,48 @@ pub struct MountRow {
     /// Such as `ext4`.
     pub kind: Vec<u8>,
     pub line: Vec<u8>,
+}
+
+/// A mount namespace, as the processes with one root directory see it.
+pub struct MountView {
+    /// Their directories in `/proc`.
+    pub tasks: Vec<PathBuf>,
+    pub rows: Vec<MountRow>,
+}
+
+impl MountView {
+    /// No two have the same first line. Unlike the links to its namespace and root, that waits for no process's `execve`.
+    pub fn all() -> std::io::Result<Vec<MountView>> {
+        let mut views = BTreeMap::<Vec<u8>, MountView>::new();
+        for task in processes()? {
+            let Ok(table) = File::open(task.join("mountinfo")) else { continue };
+            // Linux makes only as many lines as are asked for.
+            let (mut table, mut text) = (BufReader::with_capacity(64, table), Vec::new());
+            table.read_until(b'\n', &mut text)?;
+            match views.entry(text.clone()) {
+                Entry::Occupied(known) => known.into_mut().tasks.push(task),
+                Entry::Vacant(new) => {
+                    table.read_to_end(&mut text)?;
+                    new.insert(MountView { tasks: vec![task], rows: MountRow::parse(&text) });
+                }
+            }
+        }
+        Ok(views.into_values().collect())
+    }
+}
+
+/// Without the kernel's threads, which on a large machine are most of them.
+fn processes() -> std::io::Result<impl Iterator<Item = PathBuf>> {
+    let about_the_second = |file| std::fs::read_to_string(format!("/proc/2/task/2/{file}")).ok();
+    let of_the_kernel = about_the_second("comm").filter(|it| it == "kthreadd\n");
+    let of_the_kernel =
+        of_the_kernel.and_then(|_| about_the_second("children")).unwrap_or_default();
+    let of_the_kernel = BTreeSet::from_iter(of_the_kernel.split(' ').flat_map(str::parse::<u32>));
+    let all = std::fs::read_dir("/proc")?.flatten().filter(move |it| {
+        let number = it.file_name().to_str().and_then(|it| it.parse().ok());
+        number.is_some_and(|it| !of_the_kernel.contains(&it))
+    });
+    Ok(all.map(|it| it.path()))
 }
 
 impl MountRow {

@@ -4,10 +4,8 @@
 //! So a dead mount is detached only when another lies beneath it, or once its successor has been unmounted.
 //! `journal/bugs/L1006-restart-uncovers-the-disk.md` has the alternatives.
 
-use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
@@ -42,28 +40,6 @@ pub fn is_dead(mountpoint: &Path) -> bool {
 pub fn unmount(mountpoint: &Path) -> io::Result<()> {
     Top::of(mountpoint)?.spare_outsiders()?;
     Ok(rustix::mount::unmount(mountpoint, UnmountFlags::DETACH)?)
-}
-
-/// What a failed lookup of `name` on that device must answer. Linux takes all errors but two for the end of the
-/// name, and detaches every mount on it or below it. The table does not tell the directory, so any will do.
-pub(crate) fn error_of_lookup(device: Device, name: &[u8], error: Errno) -> Errno {
-    let leads_to_a_mount = |table: Vec<MountRow>| {
-        table.iter().filter(|it| it.device == device).any(|own| {
-            let inner = table.iter().filter(|it| it.parent == own.id);
-            let mut names = inner.filter_map(|it| it.point.strip_prefix(&own.point).ok()).flatten();
-            names.any(|it| it == OsStr::from_bytes(name))
-        })
-    };
-    match error {
-        // The name or its directory has really gone.
-        Errno::NOENT | Errno::STALE => error,
-        Errno::NOMEM | Errno::INTR => error,
-        _ if MountRow::all().map_or(true, leads_to_a_mount) => {
-            tracing::warn!(%error, "a lookup on the way to a mount has failed, and gives ENOMEM");
-            Errno::NOMEM
-        }
-        _ => error,
-    }
 }
 
 /// Detaches the dead mounts that lie on another. An old kernel leaves such a pile, and so does a mount that is

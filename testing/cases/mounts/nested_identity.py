@@ -167,19 +167,24 @@ def restart_on_an_old_kernel_hides_the_mounts_of_a_container(c):
     return restarts_beside_containers(c)
 
 
-@case("--servers", "2", bug="L4442", kernel="6.1")
-def failed_lookup_detaches_the_mounts_below_that_name(c):
-    """The shard of /shot is damaged, and that of the root is not."""
-    os.makedirs(c.a + "/shot/cache"), sh('mount --bind "$0" "$1"', beside(c, "disk"), c.a + "/shot/cache")
+def damage_a_shard(c, path):
+    """That of the path, which is given another than the root's."""
     root = b"server-0" if b"server-0" in get(c.dir + "/store/shard/0+") else b"server-1"
     other = "server-1" if root == b"server-0" else "server-0"
-    assert c.baton("pin", "/shot", "--to", other, "--cluster", c.dir) == 0
-    claims = [path for it in os.listdir(c.dir + "/store/shard") if it.endswith("+") and other.encode() in get(path := f"{c.dir}/store/shard/{it}")]
+    assert c.baton("pin", path, "--to", other, "--cluster", c.dir) == 0
+    claims = [claim for it in os.listdir(c.dir + "/store/shard") if it.endswith("+") and other.encode() in get(claim := f"{c.dir}/store/shard/{it}")]
     assert claims and c.dir + "/store/shard/0+" not in claims
     c.signal(root.decode(), signal.SIGSTOP), c.signal(other, signal.SIGKILL), await_broken_links(c, other), time.sleep(1)
     for claim in claims:
         put(claim, bytes(len(get(claim))))
     c.signal(root.decode(), signal.SIGCONT)
+
+
+@case("--servers", "2", bug="L4442", kernel="6.1")
+def failed_lookup_detaches_the_mounts_below_that_name(c):
+    """The shard of /shot is damaged, and that of the root is not."""
+    os.makedirs(c.a + "/shot/cache"), sh('mount --bind "$0" "$1"', beside(c, "disk"), c.a + "/shot/cache")
+    damage_a_shard(c, "/shot")
     assert wait_until(lambda: error_of(os.stat, c.a + "/shot/cache"), 60), "no call has failed"
     # As in `mkdir -p`, for which Linux checks a name that it has.
     for _ in range(5):

@@ -28,6 +28,7 @@ const PROCESS: &str = ".process";
 const SOCKET: &str = ".socket";
 const GENERATION: &str = ".generation";
 const INNER: &str = ".inner";
+const FOREIGN: &str = ".foreign";
 
 fn note_of(device: Device, ending: &str) -> PathBuf {
     Path::new(NOTES).join(format!("{device}{ending}"))
@@ -187,6 +188,11 @@ impl Mount {
     pub fn last_inner(&self) -> Vec<u8> {
         self.signed_note(INNER).unwrap_or_default()
     }
+
+    /// The same of those that lay only in a copy of it.
+    pub fn last_foreign(&self) -> Vec<u8> {
+        self.signed_note(FOREIGN).unwrap_or_default()
+    }
 }
 
 /// The notes of one mount. The next with the same number overwrites them. Without the right to write one,
@@ -216,8 +222,9 @@ impl Notes {
     /// For a note that a mount of another release would not overwrite. It is whole, whenever we are killed.
     fn leave_signed(&self, ending: &str, text: &[u8]) {
         let label = Label::of(self.device).map_or(0, |it| it.0);
-        self.leave(".draft", &[format!("{label}\n").as_bytes(), text].concat());
-        let [draft, note] = [".draft", ending].map(|it| note_of(self.device, it));
+        let draft = format!("{ending}-draft");
+        self.leave(&draft, &[format!("{label}\n").as_bytes(), text].concat());
+        let [draft, note] = [&draft, ending].map(|it| note_of(self.device, it));
         let _ = std::fs::rename(draft, note);
     }
 
@@ -242,6 +249,10 @@ impl Notes {
     pub fn tell_of_inner(&self, note: &[u8]) {
         self.leave_signed(INNER, note);
     }
+
+    pub fn tell_of_foreign(&self, note: &[u8]) {
+        self.leave_signed(FOREIGN, note);
+    }
 }
 
 /// The batonfs mount on this very directory.
@@ -257,7 +268,7 @@ pub fn working_at(mountpoint: &Path) -> Option<Mount> {
 
 impl Table {
     pub fn read() -> std::io::Result<Table> {
-        Ok(Table(mounts_in(MountRow::all()?)))
+        Ok(Table::with(MountRow::all()?))
     }
 
     /// That of a process or a thread, given its directory in `/proc`.
@@ -266,7 +277,13 @@ impl Table {
     }
 
     pub fn parse(text: &[u8]) -> Table {
-        Table(mounts_in(MountRow::parse(text)))
+        Table::with(MountRow::parse(text))
+    }
+
+    pub fn with(rows: Vec<MountRow>) -> Table {
+        let mount =
+            |row: MountRow| Mount(MountRow { root: without_hidden_directory(&row.root), ..row });
+        Table(rows.into_iter().map(mount).collect())
     }
 
     pub fn get(&self, id: u64) -> Option<&Mount> {
@@ -302,9 +319,18 @@ impl Table {
         self.inside(mount).find(|it| it.0.point == mount.0.point)
     }
 
+    pub fn parent_of(&self, mount: &Mount) -> Option<&Mount> {
+        self.get(mount.0.parent).filter(|it| it.0.id != mount.0.id)
+    }
+
     /// The mount on whose root it lies.
     pub fn beneath(&self, mount: &Mount) -> Option<&Mount> {
-        self.get(mount.0.parent).filter(|it| it.0.point == mount.0.point && it.0.id != mount.0.id)
+        self.parent_of(mount).filter(|it| it.0.point == mount.0.point)
+    }
+
+    /// What it is mounted on, by a file system and a path in that. This is the same in every namespace.
+    pub fn place_of(&self, mount: &Mount) -> Option<(Device, PathBuf)> {
+        self.parent_of(mount).and_then(|it| Some((it.device(), it.below_its_top(mount.point())?)))
     }
 
     pub fn with_device(&self, device: Device) -> impl Iterator<Item = &Mount> {
@@ -316,12 +342,6 @@ impl Table {
         let outwards = std::iter::successors(Some(mount), |it| self.get(it.0.parent));
         outwards.take(self.0.len()).any(|it| self.ours(it.0.id).is_some())
     }
-}
-
-fn mounts_in(rows: Vec<MountRow>) -> Vec<Mount> {
-    let mount =
-        |row: MountRow| Mount(MountRow { root: without_hidden_directory(&row.root), ..row });
-    rows.into_iter().map(mount).collect()
 }
 
 /// A mount that root has made shows the file system below a hidden directory.

@@ -21,6 +21,12 @@ pub fn open_below(dir: impl AsFd, path: &Path, how: ResolveFlags) -> Result<Owne
     openat2(dir, path, flags, Mode::empty(), how | ResolveFlags::NO_SYMLINKS)
 }
 
+/// What the name is, beneath any mounts on it.
+pub fn open_bare(dir: &OwnedFd, name: &Path, how: ResolveFlags) -> Result<OwnedFd, Errno> {
+    // Nothing is mounted in a clone.
+    open_below(clone(dir, OpenTreeFlags::empty())?, name, how)
+}
+
 /// The root of that very mount, if its path in the table of `task` leads to it.
 pub fn open_mount(task: &Path, mount: &Mount) -> Option<OwnedFd> {
     let path = Path::new(".").join(mount.point().strip_prefix("/").ok()?);
@@ -54,6 +60,11 @@ pub const BY_DESCRIPTORS: MoveMountFlags =
 
 pub fn attach(mount: &OwnedFd, on: &OwnedFd) -> Result<(), Errno> {
     move_mount(mount, "", on, "", BY_DESCRIPTORS)
+}
+
+/// From Linux 6.5 on.
+pub fn attach_beneath(mount: &OwnedFd, top: &OwnedFd) -> Result<(), Errno> {
+    move_mount(mount, "", top, "", BY_DESCRIPTORS | MoveMountFlags::MOVE_MOUNT_BENEATH)
 }
 
 /// Runs `work` on a thread that has a private copy of the mount namespace.

@@ -5,10 +5,13 @@
 
 mod calls;
 mod followers;
+mod foreign;
 mod note;
 mod sources;
 mod tree;
+mod view;
 
+use std::cmp::Reverse;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +19,8 @@ use std::sync::Arc;
 use anyhow::Result;
 
 use crate::mounts::{self, Mount, Notes, Table};
+pub use followers::HeldBack;
+pub use foreign::Census;
 use note::Inner;
 
 /// While it lasts, a note is kept of them. Linux detaches one if a check of its name meets the mount's death.
@@ -25,8 +30,8 @@ pub struct Watch {
 
 impl Watch {
     /// For a mount that has entered its path. It first brings that to the containers which still show a dead one.
-    pub fn start(mountpoint: &Path, notes: Notes) -> Watch {
-        followers::bring_along(mountpoint, notes.device());
+    pub fn start(mountpoint: &Path, notes: Notes, held: HeldBack) -> Watch {
+        followers::bring_along(mountpoint, notes.device(), held);
         let (alive, mountpoint) = (Arc::new(()), mountpoint.to_owned());
         let watched = Arc::downgrade(&alive);
         let thread = std::thread::Builder::new().name("inner-mounts".into());
@@ -36,10 +41,14 @@ impl Watch {
 }
 
 /// Returns a copy of `root` with the mounts that lie in the one at `mountpoint`, if there are any.
-pub fn carry_over(mountpoint: &Path, root: &OwnedFd) -> Result<Option<OwnedFd>> {
+pub fn carry_over(
+    mountpoint: &Path,
+    root: &OwnedFd,
+    held: &mut HeldBack,
+) -> Result<Option<OwnedFd>> {
     let Some(earlier) = mounts::at(mountpoint) else { return Ok(None) };
     let (table, noted) = (Table::read()?, note::read(&earlier));
-    let mut inner = note::recognise(visible_in(&table, &earlier), &noted);
+    let mut inner = note::recognise(all_in(&table, &earlier), &noted);
     if baton_fuse::is_dead(mountpoint) {
         // Its path may be an old one, since a rename changes no table of mounts.
         let is_there = |noted: &Inner| {
@@ -47,10 +56,18 @@ pub fn carry_over(mountpoint: &Path, root: &OwnedFd) -> Result<Option<OwnedFd>> 
             same.is_some_and(|it| it.device() == noted.mount.device() && table.hides_ours(it))
                 || inner.iter().any(|it| it.mount.point() == noted.mount.point())
         };
-        let gone = Vec::from_iter(noted.into_iter().filter(|it| !is_there(it)));
-        inner.extend(gone.into_iter().filter(|it| it.mount.point().starts_with(mountpoint)));
-        inner.sort_by_key(|it| it.mount.point().components().count());
-        followers::hold_back(&earlier, &table);
+        let is_gone = |it: &Inner| !is_there(it) && it.mount.point().starts_with(mountpoint);
+        let mut next = 0;
+        for (is_gone, noted) in Vec::from_iter(noted.into_iter().map(|it| (is_gone(&it), it))) {
+            if is_gone {
+                inner.insert(next, noted);
+                next += 1;
+            } else if let Some(at) = inner.iter().position(|it| it.mount == noted.mount) {
+                next = next.max(at + 1);
+            }
+        }
+        let ours = Vec::from_iter(inner.iter().map(|it| it.mount.clone()));
+        followers::hold_back((&earlier, &ours), &table, held);
     }
     if inner.is_empty() {
         return Ok(None);
@@ -59,16 +76,22 @@ pub fn carry_over(mountpoint: &Path, root: &OwnedFd) -> Result<Option<OwnedFd>> 
     plan.assemble(root, mountpoint).map(Some)
 }
 
-/// Each comes before those that lie in it.
-fn visible_in(table: &Table, outer: &Mount) -> Vec<Mount> {
-    let mut visible = Vec::new();
-    let inner = Vec::from_iter(table.inside(outer).filter(|it| it.point() != outer.point()));
-    let hides = |it: &Mount, other: &Mount| it != other && other.point().starts_with(it.point());
-    for &mount in inner.iter().filter(|other| !inner.iter().any(|it| hides(it, other))) {
-        let pile = std::iter::successors(Some(mount), |it| table.cover_of(it));
-        let top = pile.last().unwrap_or(mount);
-        visible.push(top.clone());
-        visible.extend(visible_in(table, top));
+/// In an order in which mounting each at its path makes the same tree: before those that lie in it, or hide it.
+fn all_in(table: &Table, outer: &Mount) -> Vec<Mount> {
+    fn add(table: &Table, mut siblings: Vec<&Mount>, all: &mut Vec<Mount>) {
+        siblings.sort_by_key(|it| Reverse(it.point().components().count()));
+        for mount in siblings {
+            all.push(mount.clone());
+            add(table, table.inside(mount).collect(), all);
+        }
     }
-    visible
+    let mut all = Vec::new();
+    add(table, table.inside(outer).filter(|it| it.point() != outer.point()).collect(), &mut all);
+    all
+}
+
+/// Whether no path leads to this one of [`all_in`].
+fn is_hidden(mount: &Mount, all: &[Mount]) -> bool {
+    let mut later = all.iter().skip_while(|it| *it != mount).skip(1);
+    later.any(|it| mount.point().starts_with(it.point()))
 }

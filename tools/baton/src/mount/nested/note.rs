@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{CWD, ResolveFlags, StatxFlags};
-use rustix::mount::OpenTreeFlags;
 use serde::{Deserialize, Serialize};
 
-use super::calls::{cached, clone, is_root_of, open_below};
-use super::visible_in;
+use super::all_in;
+use super::calls::{cached, is_root_of, open_bare, open_below};
 use crate::mounts::{Mount, Notes, Table};
 
 /// A machine that starts many containers changes its table all the time.
@@ -53,8 +52,7 @@ impl Inodes {
     fn of(mount: &Mount, how: ResolveFlags) -> Option<Inodes> {
         let (dir, name) = (mount.point().parent()?, Path::new(mount.point().file_name()?));
         let dir = open_below(CWD, dir, how).ok()?;
-        // Nothing is mounted in a clone.
-        let point = open_below(clone(&dir, OpenTreeFlags::empty()).ok()?, name, how).ok()?;
+        let point = open_bare(&dir, name, how).ok()?;
         let root = open_below(&dir, name, how).ok().filter(|it| is_root_of(it, mount))?;
         Some(Inodes { point: Inode::of(&point)?.number, root: Inode::of(&root)? })
     }
@@ -101,7 +99,7 @@ pub fn keep(mountpoint: &Path, notes: &Notes, watch: &Weak<()>) -> std::io::Resu
         {
             // A process that has taken a mount over goes on with its note.
             let before = noted.clone().unwrap_or_else(|| read(own));
-            let mut inner = recognise(visible_in(&table, own), &before);
+            let mut inner = recognise(all_in(&table, own), &before);
             let mut leave = |inner: &Vec<Inner>| {
                 if noted.as_ref() != Some(inner) && watch.strong_count() > 0 {
                     notes.tell_of_inner(&text_of(noted.insert(inner.clone())));

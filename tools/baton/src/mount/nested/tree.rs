@@ -5,15 +5,16 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use rustix::fs::{FileType, ResolveFlags};
+use rustix::fs::{FileType, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{
-    MountAttrFlags, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_change,
-    mount_remount, move_mount,
+    MountAttrFlags, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags,
+    mount_change, mount_remount, move_mount, unmount,
 };
 
 use super::calls::{
-    BY_DESCRIPTORS, attach, clone, in_private, link_to, open, open_below, open_mount,
+    BY_DESCRIPTORS, attach, cached, clone, in_private, link_to, open, open_bare, open_below,
+    open_mount,
 };
 use super::note::{Inner, Inode};
 use super::sources::{Sources, THIS_THREAD};
@@ -29,7 +30,7 @@ const FLAGS: [(&str, MountFlags); 5] = [
     ("nosymfollow", MountFlags::NOSYMFOLLOW),
 ];
 
-/// Mounts that lay in the one at `top`, as the process `task` saw them. Each comes before those that lie in it.
+/// Mounts that lay in the one at `top`, as the process `task` saw them. They are in the order of `all_in`.
 pub struct Plan<'a> {
     pub inner: Vec<Inner>,
     pub top: &'a Path,
@@ -55,13 +56,27 @@ impl Plan<'_> {
                 MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
             )?;
             self.flags_of.map(|it| copy_flags(it, root)).transpose()?;
-            let mut placed = Vec::new();
+            let mut placed = Vec::<(&Path, OwnedFd, Option<&Kin>)>::new();
             for ((inner, copy), kin) in self.inner.iter().zip(copies).zip(&kin) {
-                let point = inner.mount.point().display();
-                let copy = self.place(inner, copy, root).with_context(|| format!("on {point}"))?;
-                placed.extend(copy.zip(kin.as_ref()).map(|it| (it, point)));
+                let (point, kin) = (inner.mount.point(), kin.as_ref().filter(|_| copy.is_some()));
+                match self
+                    .place(inner, copy, root)
+                    .with_context(|| format!("on {}", point.display()))?
+                {
+                    Some(copy) => placed.push((point, copy, kin)),
+                    // What it has hidden must not come to light.
+                    None => {
+                        let hidden =
+                            Vec::from_iter(placed.extract_if(.., |it| it.0.starts_with(point)));
+                        hidden
+                            .iter()
+                            .rev()
+                            .try_for_each(|it| unmount(link_to(&it.1), UnmountFlags::DETACH))?;
+                    }
+                }
             }
-            for ((copy, kin), point) in placed {
+            for (point, copy, kin) in placed {
+                let (point, Some(kin)) = (point.display(), kin) else { continue };
                 if let Err(error) = kin.adopt(&copy) {
                     tracing::warn!("later mounts will not propagate to {point} ({error})");
                 }
@@ -70,7 +85,7 @@ impl Plan<'_> {
         })
     }
 
-    /// Returns the copy, if it has taken its place.
+    /// Returns the mount that has taken its place.
     fn place(
         &self,
         inner: &Inner,
@@ -78,12 +93,16 @@ impl Plan<'_> {
         root: &OwnedFd,
     ) -> Result<Option<OwnedFd>> {
         let point = inner.mount.point();
-        let is_it = |found: &OwnedFd| {
-            inner.inodes.zip(Inode::of(found)).is_none_or(|(noted, it)| noted.point == it.number)
+        let path = Path::new(".").join(point.strip_prefix(self.top)?);
+        let (dir, name) = path.parent().zip(path.file_name()).context("it is on the root")?;
+        let find = || {
+            let (name, how) = (Path::new(name), ResolveFlags::empty());
+            let dir = open_below(root, dir, how)?;
+            let bare = Inode::of(&open_bare(&dir, name, how)?);
+            let is_it = inner.inodes.zip(bare).is_none_or(|(noted, it)| noted.point == it.number);
+            if is_it { open_below(&dir, name, how) } else { Err(Errno::NOENT) }
         };
-        let target = open_below(root, point.strip_prefix(self.top)?, ResolveFlags::empty());
-        let target = match target.and_then(|it| if is_it(&it) { Ok(it) } else { Err(Errno::NOENT) })
-        {
+        let target = match find() {
             // Another machine has removed or replaced it, or it lay in what is lost.
             Err(why @ (Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NOTCONN)) => {
                 tracing::warn!(
@@ -99,8 +118,9 @@ impl Plan<'_> {
                 "the mount on {} is lost, so calls there fail; mount it again",
                 point.display()
             );
-            attach(&dead_mount(&target)?, &target)?;
-            return Ok(None);
+            let dead = dead_mount(&target)?;
+            attach(&dead, &target)?;
+            return Ok(Some(dead));
         };
         attach(&copy, &target)?;
         copy_flags(&inner.mount, &copy)?;
@@ -147,10 +167,10 @@ impl Kin {
 }
 
 /// One of FUSE, whose connection has ended.
-fn dead_mount(target: &OwnedFd) -> Result<OwnedFd> {
+pub fn dead_mount(target: &OwnedFd) -> Result<OwnedFd> {
     let device = File::options().read(true).write(true).open("/dev/fuse")?.into();
-    let is_a_file =
-        FileType::from_raw_mode(rustix::fs::fstat(target)?.st_mode) != FileType::Directory;
+    let is_a_file = FileType::from_raw_mode(cached(target, StatxFlags::TYPE)?.stx_mode.into())
+        != FileType::Directory;
     let mode = if is_a_file { "100000" } else { "40000" };
     let options = [("source", LOST), ("allow_other", ""), ("rootmode", mode)];
     Ok(baton_fuse::mount_connection(&device, None, &options, MountAttrFlags::empty())?)
