@@ -1,77 +1,18 @@
 //! Which blocks a client fetches that nobody has asked for.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use baton_client::{Access, Client, Host, Link, Options, RealHost, Space, Upload, Uploading};
-use baton_protocol::store::{StoreError, StoreOp, StoreResult};
-use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
-use futures::future::BoxFuture;
+use baton_client::{Access, Client, Options, RealHost};
 
+use crate::crowd::Crowd;
 use crate::on_a_cluster;
 
 /// In kB. The first three are tiny.
 const SIZES: [usize; 9] = [50, 50, 50, 300, 300, 300, 300, 300, 300];
 /// Tiny files that have no neighbours. The waits for them earn enough to guess all the others.
 const LONERS: u64 = 16;
-
-/// Its gateways are crowded when the test says so.
-struct Crowd {
-    real: Arc<RealHost>,
-    is_there: AtomicBool,
-}
-
-impl Host for Crowd {
-    fn is_crowded(&self) -> bool {
-        self.is_there.load(SeqCst)
-    }
-
-    fn now(&self) -> Tick {
-        self.real.now()
-    }
-
-    fn wall(&self) -> Timestamp {
-        self.real.wall()
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.real.sleep(duration)
-    }
-
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.real.spawn(task)
-    }
-
-    fn leases(&self) -> Leases {
-        self.real.leases()
-    }
-
-    fn new_session(&self) -> SessionId {
-        self.real.new_session()
-    }
-
-    fn dial(
-        &self,
-        shard: ShardId,
-        session: SessionId,
-        name: &str,
-    ) -> BoxFuture<'static, Result<Link, String>> {
-        self.real.dial(shard, session, name)
-    }
-
-    fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
-        self.real.store(op)
-    }
-
-    fn upload(&self, upload: Upload) -> Uploading {
-        self.real.upload(upload)
-    }
-
-    fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
-        self.real.space()
-    }
-}
 
 fn path(file: usize) -> String {
     format!("/set/{file}")
@@ -125,7 +66,7 @@ async fn fill(real: Arc<RealHost>) -> Arc<Crowd> {
         artist.paths().write(loner(number), vec![0; 50_000].into()).await.unwrap();
     }
     artist.shutdown().await.unwrap();
-    Arc::new(Crowd { real, is_there: false.into() })
+    Crowd::answering(real, |read| read.wanted, |_| {})
 }
 
 async fn read_a_tile_in_a_crowd(host: &Crowd, client: &Client, file: usize) {

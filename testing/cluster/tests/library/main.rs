@@ -1,6 +1,8 @@
 //! The client library against real servers.
 
+mod crowd;
 mod guesses;
+mod parts;
 
 use std::fs;
 use std::path::{Path, PathBuf};
