@@ -17,7 +17,7 @@ use blake3::hazmat::{
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-pub use self::part::{PartRead, Span};
+pub use self::part::{Hint, PartRead, Span};
 use crate::WINDOW;
 use crate::codec::Damaged;
 

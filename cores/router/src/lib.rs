@@ -2,7 +2,8 @@
 //!
 //! A route is a gateway, a server that acts as one, or the store itself. Every client ranks the
 //! routes for a block in the same order (rendezvous hashing), so each block is cached by one
-//! gateway, and the gateways' caches add up.
+//! gateway, and the gateways' caches add up. A trip may be [steered](Router::steer) to one of the next in rank, if
+//! the first has a queue or the block is hot.
 //!
 //! The hard part is to tell a route that has failed from a store that is slow for everybody, since
 //! sending a request twice cures the first and worsens the second. A late answer is therefore never
@@ -18,17 +19,22 @@
 
 mod bandwidth;
 mod hedging;
+mod load;
+mod spread;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_protocol::block::Hint;
 use baton_protocol::{Leases, Tick};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use crate::bandwidth::Direction;
 use crate::bandwidth::{Gauge, Sample};
 pub use crate::hedging::Hedging;
+pub use crate::load::{Load, NO_DETOUR, is_worth_a_detour};
+use crate::spread::Spread;
 
 /// A gateway that has been silent for this long is passed over. Probes go out after half of it.
 const GATEWAY_PATIENCE: Duration = Duration::from_millis(80);
@@ -131,6 +137,8 @@ pub struct Stats {
 pub struct Trip {
     block: u64,
     weight: Weight,
+    /// The gateway that comes first for the sake of its load, whatever its rank.
+    favourite: Option<RouteId>,
     /// Those that have not ended, oldest first, each with the time that it was sent.
     attempts: Vec<(RouteId, Tick)>,
     ended: Vec<RouteId>,
@@ -172,13 +180,20 @@ pub struct Router {
     read_lease: Duration,
     credits: u32,
     crowded_until: Tick,
+    spread: Spread,
     stats: Stats,
 }
 
 impl Router {
     pub fn new(leases: Leases) -> Router {
-        let (routes, crowded_until, stats) = Default::default();
-        Router { routes, read_lease: leases.read, credits: CREDITS_MAX, crowded_until, stats }
+        Router::with_seed(leases, 0)
+    }
+
+    /// Clients that have different seeds choose differently among a block's gateways.
+    pub fn with_seed(leases: Leases, seed: u64) -> Router {
+        let ((routes, crowded_until, stats), spread) = (Default::default(), Spread::new(seed));
+        let (read_lease, credits) = (leases.read, CREDITS_MAX);
+        Router { routes, read_lease, credits, crowded_until, spread, stats }
     }
 
     /// What is known of the routes that stay is kept.
@@ -201,6 +216,7 @@ impl Router {
             };
             self.routes.insert(id, Route { tier, ..before.remove(&id).unwrap_or(new) });
         }
+        self.spread.keep_routes(|id| self.routes.contains_key(id));
     }
 
     pub fn stats(&self) -> Stats {
@@ -212,7 +228,32 @@ impl Router {
         self.stats.requests += 1;
         self.credits = CREDITS_MAX.min(self.credits + 1);
         let block = xxh3_64(key.as_bytes());
-        Trip { block, weight, attempts: Vec::new(), ended: Vec::new(), store_failures: 0 }
+        let (attempts, ended) = Default::default();
+        Trip { block, weight, favourite: None, attempts, ended, store_failures: 0 }
+    }
+
+    /// Lets a trip that has just begun go first to whichever of its block's gateways has room. A `detour`
+    /// follows an answer that was only a hint.
+    ///
+    /// Returns what the request tells the gateway, for [`is_worth_a_detour`].
+    pub fn steer(&self, now: Tick, trip: &mut Trip, is_detour: bool) -> u8 {
+        // A cluster that has no gateways has its servers in their place.
+        let tier = self.routes.values().map(|it| it.tier).filter(|it| *it != Tier::Store).min();
+        let is_usable = |route: &Route| Some(route.tier) == tier && route.avoided.is_none();
+        let usable = self.routes.iter().filter(|(_, route)| is_usable(route));
+        let mut ranked = Vec::from_iter(usable.map(|(id, it)| (trip.rank(now, *id, it).2, *id)));
+        ranked.sort_unstable();
+        let width = self.spread.width(now, trip.block);
+        let few = Vec::from_iter(ranked.iter().take(width.max(2).into()).map(|(_, id)| *id));
+        // One client may have many readers of a block, and they must not all be sent on to one place.
+        let draw = if is_detour { self.stats.requests } else { 0 };
+        trip.favourite = self.spread.choose(now, trip.block, draw, &few).filter(|id| *id != few[0]);
+        if is_detour || usize::from(width) >= ranked.len() { NO_DETOUR } else { width }
+    }
+
+    /// The route has said this in answer to a read of the block that has this key.
+    pub fn hinted(&mut self, now: Tick, route: RouteId, key: &str, hint: Hint) {
+        self.spread.heard(now, route, xxh3_64(key.as_bytes()), hint);
     }
 
     pub fn next(&mut self, now: Tick, trip: &mut Trip) -> Step {
@@ -471,7 +512,11 @@ impl Trip {
     /// The lowest is the best.
     fn rank(&self, now: Tick, id: RouteId, route: &Route) -> (Option<Tick>, Tier, Reverse<u64>) {
         let failed = route.failure(now).filter(|_| self.store_failures > 0);
-        (failed, route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
+        let hash = match self.favourite == Some(id) {
+            true => u64::MAX,
+            false => xxh3_64_with_seed(&self.block.to_le_bytes(), id.0),
+        };
+        (failed, route.tier, Reverse(hash))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::Tick;
 use baton_protocol::store::StoreError;
-use baton_router::{Ending, RouteId, Router, Step, Weight};
+use baton_router::{Ending, RouteId, Router, Step, Trip, Weight};
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -43,7 +43,16 @@ pub async fn route<T, F: Future<Output = Result<T, Failure>>>(
     weight: Weight,
     attempt: impl Fn(RouteId) -> F,
 ) -> Result<T, StoreError> {
-    let mut trip = routes.router().lock().begin(key, weight);
+    let trip = routes.router().lock().begin(key, weight);
+    follow(routes, trip, attempt).await
+}
+
+/// The same for a trip that has begun.
+pub async fn follow<T, F: Future<Output = Result<T, Failure>>>(
+    routes: &Arc<impl Routes>,
+    mut trip: Trip,
+    attempt: impl Fn(RouteId) -> F,
+) -> Result<T, StoreError> {
     let mut attempts = FuturesUnordered::new();
     let mut error = StoreError::Unavailable("there is no gateway or server to ask".into());
     loop {

@@ -1,4 +1,4 @@
-//! Finds the blocks that are read too much for one gateway's link.
+//! Finds the blocks that are read too much for one gateway's link, for clients of wire 20, which take no hints.
 //!
 //! Every client asks the same gateway for a block, so that caches add up. In a launch wave one block
 //! can draw more than a gigabyte a second. What goes beyond a limit is sent on to the other gateways.

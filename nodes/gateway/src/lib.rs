@@ -11,6 +11,7 @@
 //! | [`cache`] | Hot ranges of blocks, each fetched once however many ask |
 //! | [`reads`] | What is sent for a read of a block |
 //! | [`queue`] | For how long what it sends now waits behind what it has sent |
+//! | [`pace`] | How much it sends beyond what is needed |
 //! | [`packs`] | Quiet directories' listings and small files, which it gets from their shards |
 //! | [`uploads`] | The blocks that it has created and has not yet seen committed |
 //! | [`delays`] | The sessions whose uploads it keeps waiting |
@@ -23,8 +24,9 @@ mod cache;
 pub mod delays;
 mod heat;
 mod link;
+pub mod pace;
 mod packs;
-mod queue;
+pub mod queue;
 mod reads;
 pub mod uploads;
 mod usage;
@@ -41,6 +43,7 @@ use baton_net::{Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
 use baton_protocol::store::Delayed;
 use baton_protocol::{BlockId, Id, NextBatch, Original, Scope, SessionId, Tick};
+use baton_router::Load;
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
@@ -54,6 +57,7 @@ use crate::budget::Budgets;
 use crate::cache::Cache;
 use crate::delays::{Delays, SLOW, Wait};
 use crate::heat::Heat;
+use crate::pace::Pace;
 use crate::packs::Packs;
 use crate::queue::Queue;
 use crate::uploads::{AUDIT_GAP, Uploads};
@@ -109,7 +113,9 @@ pub struct Gateway {
     questions: Mutex<BTreeSet<Tick>>,
     delays: Mutex<Delays>,
     heat: Mutex<Heat>,
+    load: Mutex<Load<(Id, BlockId)>>,
     queue: Mutex<Queue>,
+    pace: Mutex<Pace>,
     /// The puts under way. One whose block is discarded is given up, so that it frees its place.
     puts: Mutex<BTreeMap<(Id, BlockId), AbortHandle>>,
     counts: Counts,
@@ -152,7 +158,9 @@ impl Gateway {
             questions: Mutex::default(),
             delays: Mutex::default(),
             heat: Mutex::default(),
+            load: Mutex::default(),
             queue: Mutex::default(),
+            pace: Mutex::default(),
             puts: Mutex::default(),
             counts: Counts::default(),
             backend,
@@ -224,8 +232,8 @@ impl Gateway {
                 }
                 return self.read_stored((file, block), offset, len, may_go_elsewhere).await;
             }
-            Request::Part { read, round_trip, may_go_elsewhere } => {
-                return self.read_part(read, round_trip, may_go_elsewhere).await;
+            Request::Part { read, round_trip, width } => {
+                return self.read_part(read, round_trip, width).await;
             }
             Request::Pack { pack, offset, len } => {
                 let range = offset as usize..offset as usize + len as usize;

@@ -20,15 +20,22 @@ const SMALL_BODY: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Queue {
-    /// For small bodies and for large ones, since a fair queue lets small ones pass.
-    gauges: [Gauge; 2],
+    /// For small, middling and large bodies, since a fair queue lets small ones pass.
+    gauges: [Gauge; 3],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delay {
+    pub queue: Duration,
+    /// What the quickest echo has lately taken.
+    pub idle: Duration,
 }
 
 /// An answer that has asked for an echo.
 #[derive(Clone, Copy)]
 pub struct Sounding {
     sent: Tick,
-    is_large: bool,
+    size: usize,
 }
 
 #[derive(Default)]
@@ -44,22 +51,25 @@ struct Gauge {
 }
 
 impl Queue {
-    pub fn delay(&self, now: Tick) -> Duration {
-        self.gauges.iter().map(|gauge| gauge.drained).fold(now, Tick::max) - now
+    pub fn delay(&self, now: Tick) -> Delay {
+        let queue = self.gauges.iter().map(|gauge| gauge.drained).fold(now, Tick::max) - now;
+        let idle =
+            self.gauges.iter().flat_map(|it| it.quickest).flatten().min().unwrap_or_default();
+        Delay { queue, idle }
     }
 
     /// A body of this length is about to be sent. Returns whether it is to ask for an echo.
     pub fn sound(&mut self, now: Tick, len: usize) -> Option<Sounding> {
-        let is_large = len >= ECHO_AFTER;
-        let gauge = &mut self.gauges[usize::from(is_large)];
-        ((is_large || (1..=SMALL_BODY).contains(&len)) && gauge.next_sounding <= now).then(|| {
+        let size = usize::from(len > SMALL_BODY) + usize::from(len >= ECHO_AFTER);
+        let gauge = &mut self.gauges[size];
+        (len > 0 && gauge.next_sounding <= now).then(|| {
             gauge.next_sounding = now + GAP;
-            Sounding { sent: now, is_large }
+            Sounding { sent: now, size }
         })
     }
 
     pub fn echoed(&mut self, now: Tick, link: u64, sounding: Sounding) {
-        self.gauges[usize::from(sounding.is_large)].add(now, link, now - sounding.sent);
+        self.gauges[sounding.size].add(now, link, now - sounding.sent);
     }
 }
 
@@ -111,16 +121,16 @@ mod tests {
                 self.now = self.now + took;
                 self.queue.echoed(self.now, link, sounding);
             }
-            self.queue.delay(self.now)
+            self.queue.delay(self.now).queue
         }
     }
 
     #[test]
     fn late_echoes_of_a_crowd_show_a_queue_which_drains() {
-        for len in [4096, 1 << 20] {
+        for len in [4096, 100 << 10, 1 << 20] {
             let mut site = Site::idle(len);
             assert_eq!(site.echo(0..8, len, 23 * MS), 20 * MS);
-            assert_eq!(site.queue.delay(site.now + 15 * MS), 5 * MS);
+            assert_eq!(site.queue.delay(site.now + 15 * MS).queue, 5 * MS);
             assert_eq!(site.echo(8..9, len, 3 * MS), Duration::ZERO);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A client would like all of a small block, since that saves it round trips. But a thousand clients' whole
 //! blocks make a queue, in which each waits far longer. So the gateway, which alone sees them all, sends
-//! more than is needed only while its queue costs no more than a round trip does.
+//! more than is needed only while it has room. Every part comes with a hint of where to ask for the next.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,13 +12,11 @@ use baton_net::blocks::Reply;
 use baton_net::clock;
 use baton_protocol::block::{PartRead, Span, part};
 use baton_protocol::{BlockId, Id};
+use baton_router::is_worth_a_detour;
 use baton_store::StoreError;
 use bytes::Bytes;
 
 use crate::Gateway;
-
-/// A shorter queue cannot be told from the noise of scheduling.
-const QUEUE_MIN: Duration = Duration::from_millis(1);
 
 /// A reply, and the pieces of its body.
 type Answer = Result<(Reply, Vec<Bytes>), StoreError>;
@@ -45,20 +43,25 @@ impl Gateway {
         &self,
         read: PartRead,
         round_trip: Duration,
-        may_go_elsewhere: bool,
+        width: u8,
     ) -> Answer {
         let PartRead { file, block, block_len, needed, wanted, .. } = read;
         if !read.is_valid() {
             return Err(StoreError::Refused("that is no part of a block".into()));
         }
-        let sent = if self.has_room(round_trip) { wanted } else { needed };
-        let reply = Reply::Part { sent, wants_echo: false };
+        let now = clock::tick();
+        let delay = self.queue.lock().delay(now);
+        let hint = self.load.lock().hint(now, delay.queue, (file, block), needed.len());
+        let sent = if is_worth_a_detour(hint, needed.len(), width) {
+            Span::default()
+        } else if self.pace.lock().has_room(now, delay, round_trip, (needed.len(), wanted.len())) {
+            wanted
+        } else {
+            needed
+        };
+        let reply = Reply::Part { sent, wants_echo: false, hint };
         if sent.is_empty() {
             return Ok((reply, Vec::new()));
-        } else if may_go_elsewhere
-            && self.heat.lock().is_hot(clock::tick(), (file, block), sent.len())
-        {
-            return Ok((Reply::Hot, Vec::new()));
         }
         // What is not sent now is fetched all the same, since this client or another asks for it next.
         let fetched = wanted.stored(block_len);
@@ -68,10 +71,6 @@ impl Gateway {
         let stored = sent.stored(block_len);
         let stored = within(pieces, stored.start - fetched.start..stored.end - fetched.start);
         Ok((reply, self.counted(proven(sent, block_len, stored))))
-    }
-
-    fn has_room(&self, round_trip: Duration) -> bool {
-        self.queue.lock().delay(clock::tick()) <= QUEUE_MIN.max(round_trip.saturating_mul(3) / 2)
     }
 
     pub(crate) fn counted(&self, body: Vec<Bytes>) -> Vec<Bytes> {

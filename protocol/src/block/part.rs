@@ -41,6 +41,15 @@ pub struct PartRead {
     pub is_awaited: bool,
 }
 
+/// What a gateway says with every part, so that the next read goes where there is room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hint {
+    /// For how long its answers have lately waited to be sent.
+    pub queue_micros: u32,
+    /// Among how many gateways the block's readers should spread, if it is more than one.
+    pub width: u8,
+}
+
 impl PartRead {
     pub fn is_valid(&self) -> bool {
         let PartRead { block_len, needed, wanted, .. } = *self;

@@ -9,7 +9,7 @@ mod link;
 
 use std::time::Duration;
 
-use baton_protocol::block::{PartRead, Span};
+use baton_protocol::block::{Hint, PartRead, Span};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::StoreError;
 use baton_protocol::{BlockId, Id, NextBatch, Original};
@@ -63,7 +63,8 @@ pub enum Request {
     Copy { file: Id, block: BlockId, secret: SessionSecret, original: Original },
     /// A part of a block's payload, with its proof. The reply is [`Reply::Part`], or as to a read. The gateway sends
     /// more than is needed only if its queue is short beside `round_trip`, which is what the client would otherwise wait again.
-    Part { read: PartRead, round_trip: Duration, may_go_elsewhere: bool },
+    /// The client has chosen among `width` gateways. If the block needs far more, it may get nothing but the hint.
+    Part { read: PartRead, round_trip: Duration, width: u8 },
     /// The answer to the call that has this one's number has arrived. It is not answered.
     Echo,
 }
@@ -102,6 +103,7 @@ pub enum Reply {
     Part {
         sent: Span,
         wants_echo: bool,
+        hint: Hint,
     },
 }
 

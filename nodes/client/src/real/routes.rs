@@ -9,11 +9,11 @@ use baton_net::blocks::{BlockLink, Progress, Reply, Request, Sign, WIRE_OF_PARTS
 use baton_net::greeting::Purpose;
 use baton_net::security::SessionSecret;
 use baton_net::{Dialer, clock};
-use baton_protocol::block::PartRead;
+use baton_protocol::block::{Hint, PartRead};
 use baton_protocol::pack::PackId;
 use baton_protocol::store::{StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::{BlockId, Tick};
-use baton_router::{Direction, RouteId, Router, Tier, Weight};
+use baton_router::{Direction, NO_DETOUR, RouteId, Router, Tier, Trip, Weight};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -22,10 +22,11 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::prices::Prices;
-use crate::routing::{Failure, Routes, route};
+use crate::routing::{Failure, Routes, follow};
 use crate::{BlockCopy, Copied, Proven, Space, Upload, Uploaded};
 
 const WARNING_GAP: Duration = Duration::from_secs(60);
+const NO_WAY_ROUND: &str = "only a read that may go elsewhere is sent there";
 
 pub(crate) struct RealRoutes {
     dialer: Dialer,
@@ -61,7 +62,10 @@ struct Peer {
 impl RealRoutes {
     pub fn new(dialer: Dialer, store: Option<Arc<dyn Store>>) -> Arc<RealRoutes> {
         Arc::new(RealRoutes {
-            router: Arc::new(Mutex::new(Router::new(dialer.cluster().leases))),
+            router: Arc::new(Mutex::new(Router::with_seed(
+                dialer.cluster().leases,
+                fastrand::u64(..),
+            ))),
             prices: Arc::default(),
             known: Mutex::default(),
             uploading: Arc::default(),
@@ -73,37 +77,48 @@ impl RealRoutes {
 
     /// Reads or discards a block. A `fresh` read passes by the gateways' caches.
     pub async fn execute(self: Arc<Self>, op: StoreOp, fresh: bool) -> StoreResult {
-        let attempt =
-            |route, may_go_elsewhere| self.attempt(route, &op, (fresh, may_go_elsewhere && !fresh));
-        self.travel_round_heat(op.key(), attempt).await
+        let attempt = |route, width| self.attempt(route, &op, (fresh, width != NO_DETOUR));
+        if matches!(op, StoreOp::GetRange { .. }) && !fresh {
+            return self.travel_round_heat(op.key(), attempt).await;
+        }
+        let reply = self.travel(op.key(), Weight::Light, |it| attempt(it, NO_DETOUR)).await?;
+        Ok(reply.expect(NO_WAY_ROUND))
     }
 
     pub async fn read_part(self: Arc<Self>, read: PartRead) -> Result<Option<Proven>, StoreError> {
-        let attempt = |route, may_go_elsewhere| self.attempt_part(route, read, may_go_elsewhere);
+        let attempt = |route, width| self.attempt_part(route, read, width);
         self.travel_round_heat(&read.block.key(read.file), attempt).await
     }
 
-    /// An attempt is told whether it may go elsewhere, and then gives `None` if the block is too hot for its route.
+    /// An attempt is told the width of its request, and gives `None` if the block is too hot for that.
     async fn travel_round_heat<T, F: Future<Output = Result<Option<T>, Failure>>>(
         self: &Arc<Self>,
         key: &str,
-        attempt: impl Fn(RouteId, bool) -> F,
+        attempt: impl Fn(RouteId, u8) -> F,
     ) -> Result<T, StoreError> {
-        let has_a_choice = self.dialer.cluster().gateways.len() != 1;
-        if let Some(reply) = self.travel(key, Weight::Light, |it| attempt(it, has_a_choice)).await?
-        {
+        let (trip, width) = self.steered(key, Weight::Light, false);
+        if let Some(reply) = self.follow(trip, |route| attempt(route, width)).await? {
             return Ok(reply);
         }
-        // Routes are ranked by a hash, so any key that differs each time draws one at random.
-        let key = clock::tick().0.to_string();
-        let reply = self.travel(&key, Weight::Light, |it| attempt(it, false)).await?;
-        Ok(reply.expect("only a read that may go elsewhere is sent there"))
+        let (trip, width) = self.steered(key, Weight::Light, true);
+        Ok(self.follow(trip, |route| attempt(route, width)).await?.expect(NO_WAY_ROUND))
+    }
+
+    fn steered(&self, key: &str, weight: Weight, is_detour: bool) -> (Trip, u8) {
+        self.follow_roster();
+        let mut router = self.router.lock();
+        let mut trip = router.begin(key, weight);
+        let width = router.steer(clock::tick(), &mut trip, is_detour);
+        (trip, width)
     }
 
     pub async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded, StoreError> {
         let (weight, _uploading) = (Weight::of_upload(upload.body.len()), self.uploading.clone());
-        self.travel(&upload.routing_key(), weight, |route| self.attempt_upload(route, &upload))
-            .await
+        let (key, attempt) = (upload.routing_key(), |route| self.attempt_upload(route, &upload));
+        match upload.overdraft {
+            Some(_) => self.travel(&key, weight, attempt).await,
+            None => self.follow(self.steered(&key, weight, false).0, attempt).await,
+        }
     }
 
     pub async fn copy(self: Arc<Self>, copy: BlockCopy) -> Result<Copied, StoreError> {
@@ -190,8 +205,17 @@ impl RealRoutes {
         attempt: impl Fn(RouteId) -> F,
     ) -> Result<T, StoreError> {
         self.follow_roster();
+        let trip = self.router.lock().begin(key, weight);
+        self.follow(trip, attempt).await
+    }
+
+    async fn follow<T, F: Future<Output = Result<T, Failure>>>(
+        self: &Arc<Self>,
+        trip: Trip,
+        attempt: impl Fn(RouteId) -> F,
+    ) -> Result<T, StoreError> {
         // Gateways hang up on a client that they will not serve, which would look like an outage without end.
-        route(self, key, weight, attempt).await.map_err(|error| {
+        follow(self, trip, attempt).await.map_err(|error| {
             match self.dialer.revoked().now_or_never() {
                 Some(()) => StoreError::Refused(baton_net::Error::Revoked.to_string()),
                 None => {
@@ -229,7 +253,11 @@ impl RealRoutes {
             ((Reply::Found, body), Request::Read { .. }) => {
                 Ok(Some(StoreReply::Found { body, version }))
             }
-            ((Reply::Hot, _), Request::Read { may_go_elsewhere: true, .. }) => Ok(None),
+            ((Reply::Hot, _), Request::Read { may_go_elsewhere: true, .. }) => {
+                let among_all = Hint { queue_micros: 0, width: u8::MAX };
+                self.router.lock().hinted(clock::tick(), route, op.key(), among_all);
+                Ok(None)
+            }
             ((Reply::Missing, _), Request::Read { .. }) => Ok(Some(StoreReply::Missing)),
             ((Reply::Done, _), Request::Discard { .. }) => Ok(Some(StoreReply::Deleted)),
             _ => Err(unfitting()),
@@ -241,8 +269,9 @@ impl RealRoutes {
         &self,
         route: RouteId,
         mut read: PartRead,
-        may_go_elsewhere: bool,
+        width: u8,
     ) -> Result<Option<Option<Proven>>, Failure> {
+        let may_go_elsewhere = width != NO_DETOUR;
         if self.store_at(route).is_some() || self.wire(route).await? < WIRE_OF_PARTS {
             let reply =
                 self.attempt(route, &read.of_the_store(), (false, may_go_elsewhere)).await?;
@@ -253,10 +282,14 @@ impl RealRoutes {
             read.wanted = read.needed;
         }
         let round_trip = self.prices.lock().round_trip();
-        let request = Request::Part { read, round_trip, may_go_elsewhere };
+        let request = Request::Part { read, round_trip, width };
         match self.carry(route, request, Bytes::new()).await? {
-            (Reply::Part { sent, .. }, body) => {
+            (Reply::Part { sent, hint, .. }, body) => {
                 let now = clock::tick();
+                self.router.lock().hinted(now, route, &read.block.key(read.file), hint);
+                if may_go_elsewhere && sent.is_empty() && !read.needed.is_empty() {
+                    return Ok(None);
+                }
                 self.prices.lock().waited(now, now - began);
                 if sent != read.wanted {
                     self.router.lock().heard_of_a_crowd(now);
@@ -264,7 +297,6 @@ impl RealRoutes {
                 Ok(Some(Some(Proven { span: sent, body })))
             }
             (Reply::Missing, _) => Ok(Some(None)),
-            (Reply::Hot, _) if may_go_elsewhere => Ok(None),
             _ => Err(unfitting()),
         }
     }
