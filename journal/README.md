@@ -118,6 +118,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The read path](read-path.md) | A directory's times on demand, and the requests that truth needs |
 | [First writes](first-writes.md) | What a new file waits for |
 | [Guesses in a crowd](guesses-in-a-crowd.md) | Why gateways sent ten times what tasks read |
+| [Parts of blocks](parts-of-blocks.md) | Proofs of any KiB, and who decides whether a read gets more than it needs |
 | [The shard's thread](shard-thread.md) | What it spends on a task, and on a cold lookup |
 | [The benchmark](benchmark.md) | Measuring without fooling ourselves |
 | [An ordinary user](ordinary-user.md) | What measuring as root had hidden, and a root inode that nobody sees |

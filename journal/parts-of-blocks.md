@@ -1,0 +1,48 @@
+# Parts of blocks: sending what is asked for
+
+## The problem
+At full size [reads were 63% of a task's wait](where-the-time-goes.md#the-fourth-table), and the fullest gateways were at their links' limit. A task asks for 1.6 MB, in tiles of 16 KiB and pages of 4, and was sent 5 to 7.
+A block of up to 1 MiB was always fetched whole, and [we had thought](guesses-in-a-crowd.md) that 64 KiB was the least that could be checked. That was wrong: the hash is plain BLAKE3, whose tree goes down to one KiB.
+
+Neither extreme is right. With a round trip of 3.5 ms, a mapped file's 16 pages take 56 ms one by one, and 8 as one block. But 3,500 tasks a second want more whole blocks than the links carry, and then every read waits in a queue.
+
+## What was built
+1. **Proofs of any aligned KiB** (`protocol/src/block/part.rs`). The gateway hashes what it leaves out of a stripe, which is at most 64 KiB at each end of a part, and sends those hashes. Whole stripes are proven by just what the store has, so there is one checker. Nothing that is stored changes.
+2. **One request with two ranges.** A read *needs* some KiB and *wants* the rest of its block. The gateway chooses. It fetches all that is wanted from the store either way, so the 15 small reads that follow cost the store nothing.
+3. **The gateway measures its own queue** by echoes (`nodes/gateway/src/queue.rs`), and paces what is not needed (`pace.rs`).
+4. **The client judges its own link** (`nodes/client/src/real/prices.rs`). It wants no more than it needs if that would take over eight round trips and over 10 ms, by the best of its last four rates.
+
+## The options
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who decides? | The gateway | The client, by its own waits. On the farm each link is used every few seconds, so a client's news is always old, and a cold one has none. And in a first-come queue a small read waits as long as a whole block, so each client would rightly prefer the block until the farm collapses |
+| How many requests? | One | One for the need and one for the rest. It doubles the packets just when the rest is refused |
+| How is the queue seen? | An echo from the client, when 256 KiB of the body or all of it has come | `TCP_INFO`. Each socket's estimate is as old as its last use, it ends at a relay, and it misses a gateway that waits for a processor. An echo of the header alone would pass a fair queue |
+| Whose fault is a late echo? | The gateway's only if eight different links in a row are late | A mean, which a few starved or distant clients would decide. With eight, a handful of mounts never count as a crowd |
+| After a refusal? | The client wants nothing more of that block for 250 ms | Asking again with each page. Nearly every block would be granted half way, for both the round trips and the bytes |
+| A block of which scraps are cached? | It is fetched over them, in one request | One request for each gap |
+| Readers that waited for a block which was then refused? | Each asks for just its own bytes | Wanting the block again, which could cost the sixteenth reader sixteen round trips |
+| Stripes of 16 KiB | | They change what is stored, and still send four times a page |
+
+A client with a cache on disk needs whole stripes, since the disk keeps them as the store does. So does one that reads the store itself, which can prove nothing finer.
+
+## A threshold is not enough
+The first rule sent what was wanted while the measured queue was under one and a half round trips, or 1 ms. It was right about when there is a queue, and too late. An echo tells of one 15 ms after it began, and meanwhile every waiting task has been granted a block.
+
+`scripts/slice`, one run each on a busy machine, with [a patch that counts](scripts/count-parts.patch):
+
+| | p50; p99, ms | GB sent |
+|---|---|--:|
+| `48cf456b`, free links | 32; 80 | 18.0 |
+| The threshold, 380 MB/s | 58; 166 | 18.2 |
+| The threshold, and one link of 190 | 139; 1,311, and 176; 791 | 17.0; 17.4 |
+
+In a wave the slow gateway refused half of the bytes that were wanted, and its link stayed full all the same. The queue that a request found was 3 to 9 ms on average, and a task now met it up to 60 times where it had met it 10 times.
+What is not needed was four to six times what is. So fewer bytes in all are not the point: an idle link should carry whole blocks. The point is a link that stays short of full.
+
+## Mistakes
+- The checker at first ignored bytes after a proof. The bytes that it gave were true, but a gateway could have pinned 4 MiB of a client's memory with each KiB. A test that offered one part's proof for another found it.
+- The first tests hung for ten minutes on a lock that one assertion took twice.
+
+## Tests
+`protocol/src/block/part.rs` proves parts at the edges of grains, stripes and blocks, and alters every byte of three proofs. `testing/cluster/tests/library/parts.rs` reads through gateways that refuse at random, or lie in nine ways, with caches that are tiny, large and on disk.
