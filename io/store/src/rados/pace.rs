@@ -32,12 +32,23 @@ pub const TALLY_MAX: u64 = 1 << 20;
 /// What others have sent while a process was idle for this long has had its time.
 const IDLE: Duration = Duration::from_secs(1);
 
+/// What an upload is to do about Ceph's figures.
+#[derive(Debug, PartialEq)]
+pub enum Figures {
+    Good,
+    /// It asks for new ones, and goes by the old.
+    Ageing,
+    /// It waits for new ones.
+    Doubtful,
+}
+
 pub struct Pace {
     available: u64,
+    learned: Option<Instant>,
     trusted_until: Instant,
     /// When the uploads admitted so far have had their time.
     busy_until: Instant,
-    /// Bytes that have been sent and that make no whole mark yet.
+    /// Bytes that have been sent and that the tally lacks.
     unmarked: u64,
     /// Our own marks that we have yet to see in the tally.
     unseen: u64,
@@ -48,20 +59,25 @@ pub struct Pace {
 impl Pace {
     pub fn new(now: Instant) -> Pace {
         let (trusted_until, busy_until) = (now, now);
-        Pace { available: u64::MAX, trusted_until, busy_until, unmarked: 0, unseen: 0, seen: None }
+        let (learned, unmarked, unseen, seen) = Default::default();
+        Pace { available: u64::MAX, learned, trusted_until, busy_until, unmarked, unseen, seen }
     }
 
-    /// Returns true to one caller, who is to ask Ceph and then call [`Pace::learn`].
-    pub fn wants_figures(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.trusted_until;
-        if is_due {
-            self.trusted_until = now + TRUSTED_WHEN_CLOSE;
+    /// One caller at a time is told to ask Ceph, and then calls [`Pace::learn`].
+    pub fn figures(&mut self, now: Instant, bytes: u64) -> Figures {
+        if now < self.trusted_until {
+            return Figures::Good;
         }
-        is_due
+        self.trusted_until = now + TRUSTED_WHEN_CLOSE;
+        let usable = if self.available < TIGHT { 2 * TRUSTED_WHEN_CLOSE } else { 2 * TRUSTED };
+        match self.learned {
+            Some(learned) if now < learned + usable && bytes <= self.available => Figures::Ageing,
+            _ => Figures::Doubtful,
+        }
     }
 
     pub fn learn(&mut self, now: Instant, available: u64) {
-        self.available = available;
+        (self.available, self.learned) = (available, Some(now));
         self.trusted_until = now + if available < CLOSE { TRUSTED_WHEN_CLOSE } else { TRUSTED };
     }
 
@@ -78,15 +94,17 @@ impl Pace {
         Ok((start - now).saturating_sub(SLACK))
     }
 
-    /// How many marks to add for an upload that begins.
-    pub fn marks_for(&mut self, bytes: u64) -> u64 {
-        if self.available >= TIGHT {
-            return 0;
-        }
-        let sent = self.unmarked + bytes;
-        self.unmarked = sent % MARK;
-        self.unseen += sent / MARK;
-        sent / MARK
+    /// An upload begins. Returns whether there are marks to add.
+    pub fn count(&mut self, bytes: u64) -> bool {
+        self.unmarked += if self.available < TIGHT { bytes } else { 0 };
+        self.unmarked >= MARK
+    }
+
+    /// How many marks to add to the tally now.
+    pub fn take_marks(&mut self) -> u64 {
+        let marks = self.unmarked / MARK;
+        (self.unmarked, self.unseen) = (self.unmarked % MARK, self.unseen + marks);
+        marks
     }
 
     /// The tally is so long, with our marks.
@@ -131,7 +149,7 @@ mod tests {
             if !uploads.is_empty() {
                 pace.tallied(*now, uploads.len() as u64 * BLOCK / MARK);
             }
-            if has_manager && pace.wants_figures(*now) {
+            if has_manager && pace.figures(*now, BLOCK) != Figures::Good {
                 let counted = uploads.iter().filter(|at| **at + Duration::from_secs(8) < *now);
                 let free = CAPACITY.saturating_sub(counted.count() as u64 * BLOCK);
                 pace.learn(*now, Usage::short_of_reserve(CAPACITY, free).available);
@@ -139,7 +157,8 @@ mod tests {
             match pace.admit(*now, BLOCK) {
                 Ok(wait) => {
                     *now += wait.max(Duration::from_millis(1));
-                    pace.marks_for(BLOCK);
+                    pace.count(BLOCK);
+                    pace.take_marks();
                     uploads.push(*now);
                 }
                 Err(_) => _ = writers.remove(next),
@@ -151,6 +170,21 @@ mod tests {
     #[test]
     fn a_fast_writer_stops_within_the_reserve_although_the_figures_are_eight_seconds_old() {
         assert!((CAPACITY * 3 / 4 + 1..CAPACITY).contains(&uploaded_by(1, true)));
+    }
+
+    #[test]
+    fn an_upload_waits_for_figures_only_if_the_old_ones_may_mislead() {
+        let after = |seconds, available| {
+            let (start, mut pace) = (Instant::now(), Pace::new(Instant::now()));
+            assert_eq!(pace.figures(start + Duration::from_secs(1), BLOCK), Figures::Doubtful);
+            pace.learn(start, available);
+            pace.figures(start + Duration::from_secs_f64(seconds), BLOCK)
+        };
+        assert_eq!(after(0.5, CAPACITY), Figures::Good);
+        assert_eq!([after(1.5, CAPACITY), after(30.0, TIGHT)], [Figures::Ageing, Figures::Ageing]);
+        for doubted in [after(3.0, CAPACITY), after(1.5, BLOCK - 1), after(600.0, CLOSE)] {
+            assert_eq!(doubted, Figures::Doubtful);
+        }
     }
 
     #[test]
