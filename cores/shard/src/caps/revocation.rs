@@ -64,6 +64,11 @@ impl Caps {
         for &cap in caps {
             let (mut is_contended, has_a_crowd) = (false, self.has_a_crowd(cx, cap));
             for (dropped, holders) in self.strike(cap, spare(cap)) {
+                if let Cap::Name(dir, _) = cap
+                    && holders.len() >= cx.config.limits.crowd.max(1)
+                {
+                    self.name_taken_from_a_crowd(dir, now);
+                }
                 let holders = holders.into_iter().map(|client| (client, now + Duration::MAX));
                 is_contended |= self.revoke(cx, sessions, dropped, holders.collect());
             }

@@ -49,3 +49,19 @@ fn it_is_listed_for_whoever_reads_it_and_once_it_is_searched() {
     let mut search = (0..10).map(|it| look_up(&mut stage, LATECOMER, dir, &format!("module{it}")));
     assert!(search.any(|facts| listed(&facts).contains(&dir)));
 }
+
+#[test]
+fn a_crowd_behind_an_install_gets_listings_until_a_change_has_disturbed_it() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "bin", Kind::Directory).id;
+    let is_listed_behind_a_crowd = |stage: &mut Stage, made: [&str; 2], latecomer| {
+        made.into_iter().for_each(|it| _ = stage.make(A, dir, it, Kind::File));
+        (100..120).for_each(|it| _ = look_up(stage, Client(it), dir, "tool"));
+        stage.pass(LEASES.read / 2);
+        listed(&look_up(stage, latecomer, dir, "tool")) == [dir]
+    };
+    assert!(is_listed_behind_a_crowd(&mut stage, ["tool", "manual"], Client(1)));
+    (100..120).for_each(|it| _ = look_up(&mut stage, Client(it), dir, "manual"));
+    stage.pass(LEASES.read);
+    assert!(!is_listed_behind_a_crowd(&mut stage, ["patch", "notes"], Client(2)));
+}
