@@ -58,6 +58,28 @@ fn a_burst_of_reads_costs_one_exchange() {
 }
 
 #[test]
+fn the_next_burst_waits_for_one_lapsed_lease_and_wakes_the_others_once() {
+    tell(async |stage| {
+        let reader = stage.cluster.client();
+        let burst = async |anchors: &[Id]| {
+            let asked = Tally::of(sent_by(&reader, None, is_request));
+            let said_to_b = Tally::of(sent_by(&reader, Some(B), anything));
+            for &anchor in anchors {
+                reader.client.getattr(anchor).await.unwrap();
+                sleep(ms(100)).await;
+            }
+            let counts = (asked.get(), said_to_b.get());
+            sleep(5 * READ_LEASE).await;
+            counts
+        };
+        burst(&stage.anchors).await;
+        assert_eq!(burst(&stage.anchors).await.0, 1);
+        assert_eq!(burst(&stage.anchors[..1]).await, (1, 1));
+        assert_eq!(burst(&stage.anchors[..1]).await, (1, 0));
+    });
+}
+
+#[test]
 fn a_steady_reader_keeps_its_lease_and_so_does_an_open_file() {
     tell_with(crowded(), async |stage| {
         let [_others @ .., steady, idle] = readers(&stage).await;
