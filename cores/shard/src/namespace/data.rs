@@ -111,9 +111,7 @@ impl Draft<'_> {
         let extents =
             flush.extents.iter().map(|it| Extent { offset: base + it.offset, ..it.clone() });
         let (visible, covered) = flatten(extents, |hidden| editor.suspect(hidden));
-        for (start, end) in covered {
-            editor.punch(&mut inode, start..end)?;
-        }
+        editor.punch_all(&mut inode, &covered)?;
         for extent in visible.iter().filter(|extent| extent.source != Source::Hole) {
             for window in extent.offset / WINDOW..extent.end().div_ceil(WINDOW) {
                 let Some(piece) = extent.clipped(window_range(window)) else { continue };

@@ -226,6 +226,26 @@ impl ExtentEditor<'_, '_> {
         Ok(())
     }
 
+    /// The same for each of these starts and ends. If a page is missing, those of the later ones come with it.
+    pub fn punch_all(
+        &mut self,
+        inode: &mut Inode,
+        ranges: &BTreeMap<u64, u64>,
+    ) -> Result<(), Halt> {
+        for (&start, &end) in ranges {
+            self.punch(inode, start..end).inspect_err(|halt| {
+                if let Halt::Wait(Wait::Page(page)) = *halt {
+                    let starts =
+                        ranges.range(start..).map(|(it, _)| *it).take_while(|it| *it < inode.size);
+                    let keys =
+                        starts.map(|it| Key::extent(self.file, self.layers.at(it).0, it + 1));
+                    self.draft.cache.expect_keys(page, keys);
+                }
+            })?;
+        }
+        Ok(())
+    }
+
     /// Puts an extent, which lies within one window, where the file has a hole.
     pub fn put(&mut self, extent: &Extent) {
         let mut offset = extent.offset;

@@ -283,3 +283,31 @@ fn a_block_that_its_hold_has_passed_over_is_garbage_and_can_never_be_committed()
         Ok(Outcome::Garbage { blocks: vec![block(1), block(2)], resume_at: None })
     );
 }
+
+/// H4672.
+#[test]
+fn a_flush_of_scattered_writes_loads_its_leaves_together() {
+    let dirty_age = Duration::from_millis(100);
+    let mut stage = Stage::with(Limits { page_bytes: 500, dirty_age, ..Limits::default() });
+    let (writer, shot) = (Client(2), stage.make(A, Id::ROOT, "shot", Kind::Directory).id);
+    let creation = stage.ask(writer, A, create(shot, "table", Kind::File, true));
+    let (id, token) =
+        (created(stage.await_reply(writer, A, &creation).0).id, Token(creation.seq.0));
+    let scattered = |step| {
+        let extents =
+            (0..300).step_by(step).map(|it| Extent::inline(it * 1000, vec![7; 50].into()));
+        Op::Flush(flush(id, token, extents.collect()))
+    };
+    stage.call(writer, A, scattered(1)).outcome.unwrap();
+    stage.pass(Duration::from_secs(1));
+    stage.hand_over(shot, A, B);
+    stage.inode(B, id).unwrap();
+
+    let loaded = |stage: &Stage| stage.status(B).counters.pages_loaded;
+    let before = loaded(&stage);
+    stage.is_store_slow = true;
+    let request = stage.ask(writer, B, scattered(30));
+    assert!(loaded(&stage) >= before + 8, "{} leaves are being loaded", loaded(&stage) - before);
+    stage.is_store_slow = false;
+    stage.await_reply(writer, B, &request).0.outcome.unwrap();
+}

@@ -7,10 +7,7 @@ use baton_sim::world::simulate;
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let mut campaign = Campaign::run(0..1200, threads, false, |_, _| {});
-    if let Some(why) = campaign.failures.remove(&920) {
-        baton_known_bugs::allow_failure("H4672", "waited for a timer", || panic!("{why}"));
-    }
+    let campaign = Campaign::run(0..1200, threads, false, |_, _| {});
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!("seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --trace {seed}");
     }
