@@ -22,6 +22,8 @@ const SIBLINGS: usize = 24;
 const LISTING_GUESSED_MAX: u32 = 16 << 10;
 /// So many small files under one parent are fetched without their neighbours.
 const WAITS_ALONE: u32 = 3;
+/// A gateway sends so much in about the time of a wait.
+const PACKED_BYTES_PER_WAIT: u64 = 256 << 10;
 /// More guesses than this are kept as if they had been used.
 const TRACKED_MAX: usize = 1 << 16;
 
@@ -100,6 +102,7 @@ impl Cache {
     /// Whether to ask for the data of the small files beside this one too. A program that keeps waiting for such
     /// files under one parent gets those at once, if the caller `can_afford` so many bytes. Its read waits for them,
     /// so the shard is asked for more than `cheap_bytes` only once two waits in a row have been in one directory.
+    /// Each earlier wait for a pack's files has paid for some of the rest.
     pub fn wants_neighbours(
         &mut self,
         id: Id,
@@ -108,6 +111,7 @@ impl Cache {
     ) -> bool {
         let Some(home) = self.homes.get_mut(&id.home()) else { return false };
         let Some(bytes) = home.lacking_data(id) else { return false };
+        let paid = home.pack.map_or(0, |_| home.read_singly * PACKED_BYTES_PER_WAIT);
         let (is_due, is_cheap) =
             (home.wants_neighbours(bytes), bytes <= cheap_bytes || home.pack.is_some());
         let parent = id.home().birthplace().and_then(|it| self.homes.get_mut(&it));
@@ -116,7 +120,10 @@ impl Cache {
             let stays = parent.last_waited_in.replace(id.home()) == Some(id.home());
             parent.waits_below > WAITS_ALONE && (stays || is_cheap)
         });
-        is_due || is_promising && self.weight < self.weight_max / 2 && can_afford(bytes)
+        is_due
+            || is_promising
+                && self.weight < self.weight_max / 2
+                && can_afford(bytes.saturating_sub(paid))
     }
 
     /// From the second file of a directory on, its listing. From the second under one parent on, those of

@@ -309,3 +309,18 @@ fn a_reader_that_skips_between_packages_waits_for_their_other_files_only_if_thos
     assert_eq!(wanted(100_000, &reads), [false, false, false, false, false, true]);
     assert_eq!(wanted(500_000, &reads), [false, false, false, true, true, true]);
 }
+
+#[test]
+fn each_wait_in_a_pack_pays_for_some_of_its_other_files() {
+    use baton_protocol::{Ino, Inode};
+    let (mut story, module) =
+        (Story::new(), Inode { nlink: 1, stored: 12_000, ..Inode::default() });
+    let package = shot().subdirectory(1, Ino(10));
+    let files = (0..50).map(|it| (package.file(Ino(100 + it)), module.clone(), None)).collect();
+    let listing = encode(&Listing { names: Vec::new(), files, packed: Some(Vec::new()) }).into();
+    story.learn(vec![Fact::Listing { dir: package, listing, granted: true }, listing_fact()]);
+    let wants = |number| {
+        story.act(|core| core.wants_neighbours(package.file(Ino(number)), 0, |owed| owed == 0))
+    };
+    assert_eq!(Vec::from_iter((100..104).map(wants)), [false, false, false, true]);
+}
