@@ -129,6 +129,23 @@ os.read(has_mapped, 1)"""
     return hidden_holder(c, hide, "os.kill(heir, signal.SIGKILL)")
 
 
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_ring_stops_nobody(c):
+    hide = """import ctypes
+ring = libc.syscall(425, 1, ctypes.create_string_buffer(120))
+assert libc.syscall(427, ring, 2, struct.pack('i', old), 1) == 0"""
+    return hidden_holder(c, hide, "os.close(ring)")
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_loop_device_stops_nobody(c):
+    """The device clears itself when it is closed. Another may take a free one first."""
+    hide = """control, config = os.open('/dev/loop-control', os.O_RDWR), struct.pack('I56xI240x', old, 4)
+while error_of(fcntl.ioctl, loop := os.open(f'/dev/loop{fcntl.ioctl(control, 0x4C82)}', os.O_RDWR), 0x4C0A, config) == 'EBUSY':
+    os.close(loop)"""
+    return hidden_holder(c, hide, "os.close(loop)")
+
+
 def children_go_on(c, fault):
     """They have no descriptor of the locked file, as under `flock --close`."""
     put(c.a + "/queue", b"")
@@ -157,3 +174,22 @@ def children_outlast_a_shared_lock_that_has_expired(c):
 @case(*LEASE, bug="L4462")
 def children_outlast_the_shared_lock_of_a_dead_mount(c):
     return children_go_on(c, kill_and_mount_again)
+
+
+def orphan_goes_on(c, first):
+    """Its parent does something `first`. The holder has a session of its own, as a scheduler's task has."""
+    loser = lose_a_lock(c, "os.setsid(); fcntl.lockf(old, fcntl.LOCK_SH)")
+    loser.has_a_daemon_try(f"error_of(put, {c.a + '/job'!r}, b'A')", first)
+    assert makes_a_file(c)
+    if get(c.b + "/job") != b"B":
+        return "an orphan of a process that had lost a shared lock has overwritten the synced work of the next holder"
+
+
+@case(*LEASE, bug="L4462")
+def orphan_outlasts_a_shared_lock(c):
+    return orphan_goes_on(c, "None")
+
+
+@case(*LEASE, bug="L4462", fails="always")
+def daemon_with_a_session_of_its_own_outlasts_a_shared_lock(c):
+    return orphan_goes_on(c, "os.setsid()")

@@ -19,7 +19,7 @@ print(flush=True), sys.stdin.read()
 """
 
 
-@case("--servers", "1", "--mounts", "8", bug="S4650", promise="none", fails="always")
+@case("--servers", "1", "--mounts", "8", bug="S4650", promise="none")
 def one_users_ranges_on_several_machines_refuse_everybodys_locks(c):
     """On each of seven mounts she takes 40,800 shared ranges, which is within her share there, or as many as she is given."""
     put(c.a + "/other", b"")

@@ -36,7 +36,7 @@ def have_a_holder_killed(c, user=None):
     assert wait_until(lambda: holder.poll() == -signal.SIGKILL, 60)
 
 
-@case(*KILLING, bug="S4646", fails="always")
+@case(*KILLING, bug="S4646")
 def holder_of_a_path_descriptor_is_killed(c):
     make_table(c)
     bystander = python("os.open('table', os.O_PATH)", user=OTHER, cwd=c.a)
@@ -45,7 +45,7 @@ def holder_of_a_path_descriptor_is_killed(c):
         return f"another user's process, which only had an `O_PATH` descriptor of the file, has ended with {bystander.poll()}"
 
 
-@case(*KILLING, bug="S4646", fails="always")
+@case(*KILLING, bug="S4646")
 def mapper_from_before_an_expiry_is_killed(c):
     make_table(c)
     bystander = python(MAPS_THE_TABLE, user=OTHER, cwd=c.a)
@@ -55,7 +55,7 @@ def mapper_from_before_an_expiry_is_killed(c):
         return f"another user's process, which only had the file mapped, has ended with {bystander.poll()}"
 
 
-@case(*LEASE, bug="H4647", fails="always")
+@case(*LEASE, bug="H4647")
 def strangers_socket_stops_the_machine(c):
     make_table(c)
     _idle = start("sh", "-c", "echo; read _", user=ARTIST, cwd=c.a)
@@ -95,11 +95,34 @@ def outlasts_its_shared_lock(c, script):
         return "what a script had started under a lost shared lock has overwritten the synced work of the next holder"
 
 
-@case(*LEASE, bug="L4649", fails="always")
+@case(*LEASE, bug="L4649")
 def subshell_outlasts_its_shared_lock(c):
     return outlasts_its_shared_lock(c, 'exec 9<"$0"; (sleep .1; flock -s 9; echo; read _; step; true); true')
 
 
-@case(*LEASE, bug="L4649", fails="always")
+@case(*LEASE, bug="L4649")
 def script_that_reads_its_locked_file_outlasts_its_shared_lock(c):
     return outlasts_its_shared_lock(c, 'exec 9<"$0"; flock -s 9; read first <&9; echo; read _; step; true')
+
+
+def bystander_stops_the_machine(c, code):
+    """It keeps the dead mount's file in use, and no search finds a holder."""
+    make_table(c)
+    _bystander = python(code, user=OTHER, cwd=c.a)
+    _idle = start("sh", "-c", "echo; read _", user=ARTIST, cwd=c.a)
+    holder = python("fcntl.flock(os.open('table', os.O_RDONLY), fcntl.LOCK_EX)", user=ARTIST, cwd=c.a)
+    c.signal("mount-0", signal.SIGKILL)
+    assert wait_until(lambda: not c.is_running("mount-0"))
+    holder.kill(), holder.wait(), mount_again(c)
+    if not wait_until(lambda: makes_a_file(c)):
+        return "30 s after the only holder has ended, changes still fail"
+
+
+@case(*LEASE, bug="H4647")
+def watcher_of_a_locked_file_stops_the_machine(c):
+    return bystander_stops_the_machine(c, "import ctypes; libc = ctypes.CDLL(None); assert libc.inotify_add_watch(libc.inotify_init(), b'table', 2) > 0")
+
+
+@case(*LEASE, bug="H4647")
+def path_descriptor_of_a_locked_file_stops_the_machine(c):
+    return bystander_stops_the_machine(c, "os.open('table', os.O_PATH)")

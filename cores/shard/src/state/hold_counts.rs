@@ -19,6 +19,10 @@ const RESERVES_END: usize = 3;
 /// Locks may take this part of each bound. Whoever may read a file can lock it, and must not keep others from writing.
 const LOCKS_SHARE: usize = 2;
 const SPLITS_SHARE: usize = 8;
+/// A session may have this part of the bound on locks even when others have taken all, since its credential is also theirs.
+const SESSION_RESERVE: usize = 1024;
+/// Those reserves together have this part more. Sessions cost nothing, so they must not use up those of credentials.
+const SESSION_RESERVES: usize = 4;
 
 /// Derived from the holds, and counted again after a replay.
 #[derive(Debug, Default, PartialEq)]
@@ -95,7 +99,12 @@ impl HoldCounts {
         if is_lock {
             // An unlock that splits a lock has a little more room.
             let most = limit / LOCKS_SHARE + if is_refused_last { limit / SPLITS_SHARE } else { 0 };
-            self.locks.check_room(principal, most, false)?;
+            let own = self.locks.by_session.get(&principal.session).unwrap_or(&0);
+            let is_in_reserve =
+                *own < most / SESSION_RESERVE && self.locks.total < most + most / SESSION_RESERVES;
+            if !is_in_reserve {
+                self.locks.check_room(principal, most, false)?;
+            }
         }
         self.all.check_room(principal, limit, is_refused_last)
     }

@@ -47,10 +47,15 @@ fn mappings_of(process: u32, device: Device) -> impl Iterator<Item = (Mapping, P
     })
 }
 
-/// The inode numbers of the files on this device that the process has mapped, each with whether its descriptor
-/// could write, if we may look.
-pub fn files(process: u32, device: Device) -> impl Iterator<Item = (u64, Option<bool>)> {
-    mappings_of(process, device).map(|(it, link)| (it.ino, is_writable(&link)))
+/// The files on this device that the process has mapped: each one's inode number and, if we may look, its node
+/// and whether its descriptor could write.
+pub fn files(
+    process: u32,
+    device: Device,
+) -> impl Iterator<Item = (u64, Option<NodeId>, Option<bool>)> {
+    mappings_of(process, device).map(move |(it, link)| {
+        (it.ino, baton_fuse::node_at(&link, device).ok().flatten(), is_writable(&link))
+    })
 }
 
 /// Whether some process has mapped this file through a descriptor that could write.

@@ -71,6 +71,23 @@ pub fn parent_of(process: u32) -> Option<u32> {
     number(&read_about(process, "status")?, "PPid").filter(|it| *it != 0)
 }
 
+/// Its process group.
+pub fn group_of(process: u32) -> Option<u32> {
+    first_number(&read_about(process, "status")?, "NSpgid")
+}
+
+/// Whether it cannot have its session from this parent, as when that has adopted it.
+pub fn is_adopted(child: u32, parent: u32) -> bool {
+    let [own, parents] =
+        [child, parent].map(|it| first_number(&read_about(it, "status")?, "NSsid"));
+    own != Some(child) && own != parents
+}
+
+/// Of those that each pid namespace has, ours.
+fn first_number(status: &str, name: &str) -> Option<u32> {
+    entry(status, name)?.split('\t').next()?.parse().ok()
+}
+
 /// Whether any of the process's user ids is this one.
 pub fn runs_as(process: u32, user: u32) -> bool {
     let status = read_about(process, "status").unwrap_or_default();
@@ -86,7 +103,9 @@ pub fn name_of(process: u32) -> String {
 pub struct Descriptors {
     thread: u32,
     by_ino: FxHashMap<u64, Vec<u32>>,
-    /// One is of a socket in which descriptors wait to be received.
+    /// Those of files that it only points at by `O_PATH`, or watches. It can have no lock of them.
+    pub unopened: Vec<u64>,
+    /// One is of a socket in which descriptors wait to be received, or of a ring of io_uring that keeps some.
     pub has_any_in_flight: bool,
 }
 
@@ -94,18 +113,26 @@ impl Descriptors {
     /// `None` if we may not look.
     pub fn of(thread: u32) -> Option<Descriptors> {
         let mut by_ino = FxHashMap::<u64, Vec<u32>>::default();
-        let mut has_any_in_flight = false;
+        let (mut unopened, mut has_any_in_flight) = (Vec::new(), false);
         for entry in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.flatten() {
             let info = fs::read_to_string(entry.path()).unwrap_or_default();
-            let mut in_flight = info.lines().filter_map(|it| it.strip_prefix("scm_fds:"));
-            has_any_in_flight |= in_flight.any(|count| count.trim() != "0");
+            let count =
+                |line| ["scm_fds:", "UserFiles:"].iter().find_map(|it| str::strip_prefix(line, it));
+            has_any_in_flight |= info.lines().filter_map(count).any(|it| it.trim() != "0");
+            let watches = info.lines().filter(|it| it.starts_with("inotify "));
+            let watched =
+                watches.filter_map(|it| it.split(' ').find_map(|it| it.strip_prefix("ino:")));
+            unopened.extend(watched.flat_map(|it| u64::from_str_radix(it, 16)));
+            let flags = self::entry(&info, "flags").and_then(|it| i32::from_str_radix(it, 8).ok());
             let ino = number(&info, "ino");
             let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
-            if let Some((ino, number)) = ino.zip(number) {
+            if flags.is_some_and(|it| it & libc::O_PATH != 0) {
+                unopened.extend(ino);
+            } else if let Some((ino, number)) = ino.zip(number) {
                 by_ino.entry(ino).or_default().push(number);
             }
         }
-        Some(Descriptors { thread, by_ino, has_any_in_flight })
+        Some(Descriptors { thread, by_ino, unopened, has_any_in_flight })
     }
 
     /// The same, but those of another of its process's threads if this one has ended, as a first thread may.

@@ -330,13 +330,21 @@ impl Neighbour {
         let is_unattended = has_ended || self.memory.lock().written_off_at == Some(sure_until);
         let known =
             copy.as_ref().filter(|it| (it.version, it.is_unattended) == (version, is_unattended));
+        let note_its_end = |lost: &Roll| {
+            if has_ended && matches!(self.notes, Notes::Register(_)) {
+                lost.note_end_of_mount(register::file_system_in(register)?);
+            }
+            io::Result::Ok(())
+        };
         if let Some(known) = known {
+            note_its_end(&known.lost)?;
             return Ok(Registered { sure_until, ..known.clone() });
         }
         let all = Entry::read_all(register)?.into_iter().map(|(_, entry)| entry);
         let (lost, current): (Vec<_>, Vec<_>) =
             all.partition(|it| is_unattended || it.generation < generation);
         let [lost, current] = [lost, current].map(|it| Roll::new(self.device, it));
+        note_its_end(&lost)?;
         Ok(copy.insert(Registered { lost, current, sure_until, is_unattended, version }).clone())
     }
 

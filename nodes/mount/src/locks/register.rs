@@ -111,6 +111,13 @@ pub fn label_in(register: &File) -> io::Result<Option<Label>> {
     Ok(Some(Label(u64::from_le_bytes(bytes))).filter(|it| it.0 != 0))
 }
 
+/// The file system of the mount whose register this is.
+pub fn file_system_in(register: &File) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    register.read_exact_at(&mut bytes, MOUNTPOINT as u64)?;
+    Ok(u64::from_le_bytes(bytes))
+}
+
 pub fn token_name(label: Label) -> String {
     format!("baton-locks-{}", label.0)
 }

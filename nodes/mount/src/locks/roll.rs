@@ -5,9 +5,9 @@
 //! not. Only a comparison with the descriptor that [took it](super::taking) clears such a process. One that is in doubt
 //! is stopped as a holder is, but never killed.
 
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 
-use baton_fuse::{Descriptor, Device};
+use baton_fuse::{Descriptor, Device, Generation};
 use baton_protocol::Id;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -19,6 +19,7 @@ use crate::caller::processes::{self, Descriptors, Moment};
 
 /// A search that still finds new processes after so many passes is given up.
 const PASSES_MAX: usize = 64;
+const UNLOCKED_MAX: usize = 1 << 12;
 
 pub struct Roll {
     device: Device,
@@ -36,6 +37,12 @@ pub struct Roll {
     /// For each lock, the descriptors that have been compared with its own. They outlast that.
     compared: Mutex<Vec<Vec<Compared>>>,
     survey: Once,
+    /// When the first lock of a description was taken. Any process may have got that since.
+    shared_since: Option<Moment>,
+    /// Children, with their parents and starts, that are known to have been started under none of these locks.
+    unlocked: Mutex<FxHashSet<(u32, u32, Option<Moment>)>>,
+    /// That of their mount's file handles, once it has ended.
+    remains: OnceLock<Generation>,
 }
 
 /// The locks that processes hold, as far as they have been looked at.
@@ -61,8 +68,16 @@ struct Search {
     /// Each lock's holders.
     found: Vec<Vec<u32>>,
     has_seen_all: bool,
-    /// Some socket holds a descriptor, and Linux does not say of what.
+    signs: Signs,
+}
+
+/// What tells whether a description may be where `/proc` does not show it.
+#[derive(Default)]
+struct Signs {
+    /// Some socket or ring keeps a descriptor, and Linux does not say of what.
     has_any_in_flight: bool,
+    /// The inode numbers of the locked files that somebody has been seen to use, with the lock or without.
+    in_sight: FxHashSet<u64>,
 }
 
 impl Roll {
@@ -88,8 +103,19 @@ impl Roll {
             suspects: Mutex::new(suspects.collect()),
             compared: Mutex::new(entries.iter().map(witnesses).collect()),
             survey: Once::new(),
+            shared_since: entries
+                .iter()
+                .filter(|it| !it.is_private)
+                .map(|it| it.taking.since)
+                .min(),
+            unlocked: Mutex::default(),
+            remains: OnceLock::new(),
             entries,
         })
+    }
+
+    pub fn note_end_of_mount(&self, file_system: u64) {
+        self.remains.get_or_init(|| Generation::new(file_system, Id::ROOT));
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -124,14 +150,39 @@ impl Roll {
         let mut all = Vec::from_iter(own.map(|at| (&self.entries[at], process)));
         let mut child = process;
         while let Some(parent) = processes::parent_of(child) {
-            if self.takers.contains(&parent) {
-                let started = processes::start_of(child);
-                let held = self.held_by(parent, parent).into_iter().map(|at| &self.entries[at]);
-                let older =
-                    held.filter(|it| started.is_none_or(|started| it.taking.since <= started));
-                all.extend(older.map(|it| (it, parent)));
-            }
+            all.extend(self.started_under(child, parent));
             child = parent;
+        }
+        all
+    }
+
+    /// An orphan may be of any taker in its process group.
+    fn started_under(&self, child: u32, parent: u32) -> Vec<(&Entry, u32)> {
+        let started = processes::start_of(child);
+        let is_older = |since| started.is_none_or(|started| since <= started);
+        if self.unlocked.lock().contains(&(child, parent, started)) {
+            return Vec::new();
+        }
+        let may_hold =
+            |it: &u32| self.takers.contains(it) || self.shared_since.is_some_and(is_older);
+        let mut elders = Vec::from_iter(Some(parent).filter(may_hold));
+        if processes::is_adopted(child, parent)
+            && let group @ Some(_) = processes::group_of(child)
+        {
+            elders.extend(self.takers.iter().filter(|it| processes::group_of(**it) == group));
+        }
+        let held = |elder| {
+            self.held_by(elder, elder).into_iter().map(move |at| (&self.entries[at], elder))
+        };
+        let all = Vec::from_iter(
+            elders.into_iter().flat_map(held).filter(|it| is_older(it.0.taking.since)),
+        );
+        if all.is_empty() && !self.takers.contains(&parent) {
+            let unlocked = &mut *self.unlocked.lock();
+            if unlocked.len() == UNLOCKED_MAX {
+                unlocked.clear();
+            }
+            unlocked.insert((child, parent, started));
         }
         all
     }
@@ -139,31 +190,39 @@ impl Roll {
     /// The places of the locks that this process may hold. It takes no longer for there being very many others.
     fn held_by(&self, process: u32, thread: u32) -> FxHashSet<usize> {
         let is_suspect = self.suspects.lock().contains(&process);
-        self.look_at(process, thread, if is_suspect { Depth::Thorough } else { Depth::Quick }).0
+        let depth = if is_suspect { Depth::Thorough } else { Depth::Quick };
+        self.look_at(process, thread, depth, &mut Signs::default())
     }
 
-    /// The same, and whether it has a socket with descriptors in it.
-    fn look_at(&self, process: u32, thread: u32, depth: Depth) -> (FxHashSet<usize>, bool) {
+    fn look_at(
+        &self,
+        process: u32,
+        thread: u32,
+        depth: Depth,
+        signs: &mut Signs,
+    ) -> FxHashSet<usize> {
         let is_taker = |at: &usize| self.entries[*at].process == process;
         let Some(first) = Descriptors::of_process(thread) else {
             let may_hold = !processes::has_ended(process);
-            return (
-                (0..self.entries.len()).filter(|at| may_hold && is_taker(at)).collect(),
-                false,
-            );
+            return (0..self.entries.len()).filter(|at| may_hold && is_taker(at)).collect();
         };
         let (mut held, mut tables) = (FxHashSet::default(), vec![first]);
         if depth == Depth::Thorough {
             tables.extend(tables[0].others_of(process));
-            for (ino, is_writable) in mappers::files(process, self.device) {
+            for (ino, node, is_writable) in mappers::files(process, self.device) {
+                signs.in_sight.extend(self.by_ino.contains_key(&ino).then_some(ino));
                 held.extend(self.places(ino).filter(|at| {
                     let entry = &self.entries[*at];
                     !entry.is_private
+                        && node.is_none_or(|it| it == entry.node)
                         && entry.is_writable.zip(is_writable).is_none_or(|it| it.0 == it.1)
                 }));
             }
         }
         for table in &tables {
+            let used = table.inos().chain(table.unopened.iter().copied());
+            signs.in_sight.extend(used.filter(|it| self.by_ino.contains_key(it)));
+            signs.has_any_in_flight |= table.has_any_in_flight && depth == Depth::Thorough;
             held.extend(table.inos().flat_map(|ino| self.places(ino)).filter(|at| {
                 let Entry { is_private, node, is_writable, .. } = self.entries[*at];
                 let may_have_it = |it: Descriptor| self.has_the_lock(*at, it) != Some(false);
@@ -172,7 +231,7 @@ impl Roll {
                     && open().is_none_or(|all| all.into_iter().any(may_have_it))
             }));
         }
-        (held, tables.iter().any(|it| it.has_any_in_flight))
+        held
     }
 
     /// Whether a descriptor of the lock's node is of the description that has the lock, if a comparison tells.
@@ -235,17 +294,38 @@ impl Roll {
         holders
             .retain(|it| looks.entry(*it).or_insert_with(|| self.held_by(*it, *it)).contains(&at));
         if holders.is_empty() && !likely[at].is_empty() {
-            let Search { found, has_seen_all, has_any_in_flight } = self.search(Depth::Thorough);
+            let Search { found, has_seen_all, signs } = self.search(Depth::Thorough);
             holders = found[at].clone();
             self.suspects.lock().extend(found.iter().flatten());
-            for ((likely, found), entry) in likely.iter_mut().zip(found).zip(&self.entries) {
-                let may_be_in_flight = has_any_in_flight && !entry.is_private;
-                if !found.is_empty() || has_seen_all && !may_be_in_flight {
+            let unfound =
+                (0..found.len()).filter(|at| found[*at].is_empty() && !likely[*at].is_empty());
+            let hidden = self.may_be_hidden(unfound, &signs);
+            for (at, (likely, found)) in likely.iter_mut().zip(found).enumerate() {
+                if !found.is_empty() || has_seen_all && !hidden.contains(&at) {
                     *likely = found;
                 }
             }
         }
         Some(holders).filter(|_| !likely[at].is_empty())
+    }
+
+    /// Which of these locks, of which no holder has been found, may still have a description. Linux tells
+    /// whether a dead mount's file is in use at all. If it is, and we have seen nobody use it, somebody is hidden.
+    fn may_be_hidden(
+        &self,
+        places: impl Iterator<Item = usize>,
+        signs: &Signs,
+    ) -> FxHashSet<usize> {
+        let places = Vec::from_iter(places.filter(|at| !self.entries[*at].is_private));
+        let nodes = Vec::from_iter(places.iter().map(|at| self.entries[*at].node));
+        let remains = self.remains.get().filter(|_| !nodes.is_empty());
+        let in_use = remains.and_then(|it| baton_fuse::are_in_use(self.device, *it, &nodes).ok());
+        let may_be_hidden = |number: usize| match in_use.as_ref().map(|it| it[number]) {
+            Some(false) => false,
+            Some(true) if !signs.in_sight.contains(&nodes[number].ino().0) => true,
+            _ => signs.has_any_in_flight,
+        };
+        (0..places.len()).filter(|it| may_be_hidden(*it)).map(|it| places[it]).collect()
     }
 
     /// A holder may fork and end while we look. So the search has seen all only with a pass that finds no new process.
@@ -254,7 +334,7 @@ impl Roll {
     fn search(&self, depth: Depth) -> Search {
         // We may have inherited a descriptor from whoever started us, and count on no lock.
         let mut seen = processes::with_descendants(vec![std::process::id()]);
-        let (mut found, mut has_any_in_flight) = (vec![Vec::new(); self.entries.len()], false);
+        let (mut found, mut signs) = (vec![Vec::new(); self.entries.len()], Signs::default());
         let has_seen_all = (0..PASSES_MAX).any(|_| {
             let mut new = match self.entries.iter().all(|it| it.is_private) {
                 true => Vec::from_iter(self.takers.iter().copied()),
@@ -266,12 +346,11 @@ impl Roll {
                     || self.takers.contains(process) || !processes::is_contained(*process);
                 let depth =
                     if depth == Depth::Thorough && is_close() { depth } else { Depth::Quick };
-                let (held, is_passing_any) = self.look_at(*process, *process, depth);
+                let held = self.look_at(*process, *process, depth, &mut signs);
                 held.into_iter().for_each(|at| found[at].push(*process));
-                has_any_in_flight |= is_passing_any && depth == Depth::Thorough;
             }
             new.is_empty()
         });
-        Search { found, has_seen_all, has_any_in_flight }
+        Search { found, has_seen_all, signs }
     }
 }
