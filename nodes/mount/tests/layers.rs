@@ -7,7 +7,7 @@ fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
         "convert", "handles", "threads", "file_handles", "options", "caller", "kernel",
-        "owners", "attrs", "squash", "shares", "files", "locks", "names", "expiry", "serve", "handover",
+        "owners", "attrs", "squash", "supervisors", "shares", "files", "locks", "names", "expiry", "serve", "handover",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

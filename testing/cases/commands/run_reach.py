@@ -110,8 +110,43 @@ def run_misses_the_covered_mount_of_its_working_directory(c):
     return status_beside_a_crash(c, "exec 3>frame", *covered)
 
 
-@case(*SHORT_LEASE, bug="L4542", fails="always")
+@case(*SHORT_LEASE, bug="L4542")
 def run_misses_a_mount_in_its_tasks_own_namespace(c):
     os.mkdir(c.a + "/out")
     script = f"mount --bind {c.b} out; exec 3>out/frame; echo first >&3; echo second >&3; echo; read go"
     return status_beside_a_crash(c, f"exec unshare --mount sh -ec '{script}'", *within(c.a))
+
+
+@case(*SHORT_LEASE, bug="L4544")
+def run_misses_a_bind_that_lasts_only_a_moment(c):
+    """It is stopped meanwhile, as when it gets no processor."""
+    os.mkdir(c.a + "/out")
+    return status_beside_a_crash(c, f"kill -STOP $PPID; mount --bind {c.b} out; exec 3>out/frame; umount -il out; kill -CONT $PPID", *within(c.a))
+
+
+def as_an_artist(c):
+    os.chmod(os.path.dirname(c.dir), 0o755), os.chmod(c.b, 0o777)
+    return "setpriv", "--reuid", str(ARTIST), "--regid", str(ARTIST), "--clear-groups", shutil.copy(BATON, beside(c, "bin")), "run", c.a, "--"
+
+
+@case(*SHORT_LEASE, bug="L4542")
+def run_ends_before_a_mount_behind_a_link_has_stored_the_frame(c):
+    put(c.b + "/frame", b"first"), os.chmod(c.b + "/frame", 0o666), os.symlink(c.b, c.a + "/out")
+    # The mapping outlasts the task, and nothing else has a store written back so soon.
+    frame = mmap.mmap(os.open(c.b + "/frame", os.O_RDWR), 0)
+    task = subprocess.Popen([*as_an_artist(c), "sh", "-ec", f"exec 3>>{c.a}/out/frame; echo; read go"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert task.stdout.readline()
+    frame[:] = b"FIRST"
+    status = end(task)
+    c.signal("mount-1", signal.SIGKILL)
+    if (status, found := get(c.a + "/frame")) != (0, b"FIRST"):
+        return f"the task ends with {status}, and its frame is {found}"
+
+
+@case(*SHORT_LEASE, bug="L4542")
+def run_answers_for_a_mount_that_its_task_has_only_read(c):
+    put(c.b + "/texture", b"x")
+    task = begin(c.a, f"cat {c.b}/texture >{c.a}/frame; echo; read go")
+    stop(c, "mount-1", how=signal.SIGKILL)
+    if status := end(task):
+        return f"a task ends with {status} for the death of a mount on which it has written nothing"

@@ -94,6 +94,12 @@ pub fn runs_as(process: u32, user: u32) -> bool {
     entry(&status, "Uid").is_some_and(|ids| ids.split('\t').any(|it| it.parse() == Ok(user)))
 }
 
+/// The soft `RLIMIT_LOCKS` of a thread's process, unless it has none.
+pub fn limit_on_locks(thread: u32) -> Option<u64> {
+    let limits = read_about(thread, "limits")?;
+    limits.split_once("Max file locks")?.1.split_whitespace().next()?.parse().ok()
+}
+
 /// What `ps` calls the process.
 pub fn name_of(process: u32) -> String {
     read_about(process, "comm").unwrap_or_default().trim_end().into()

@@ -1,5 +1,6 @@
 //! `baton run`, which tells a scheduler whether all that a task has written is stored.
 
+mod inbox;
 mod reach;
 
 use std::ffi::OsString;

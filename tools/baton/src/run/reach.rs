@@ -1,4 +1,5 @@
-//! The mounts that a task can reach at or below a directory, and whether they have stored all that it has written.
+//! The mounts that a task can reach at or below a directory, any others that say that it writes on them,
+//! and whether they have stored all that it has written.
 //!
 //! Each is asked by an extended attribute, which any user can read through any bind mount. The answer is a stamp that
 //! changes when the mount loses a write, expires or is replaced. Each is kept open from when it is first seen, so that
@@ -7,16 +8,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use baton_fuse::Device;
 use baton_mount::{FLUSHED_LOSS_STAMP, LOSS_STAMP};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::Errno;
 
+use super::inbox::Inbox;
 use crate::mounts::{Mount, Table};
 
 /// Writes under this path may be lost.
@@ -37,6 +40,9 @@ struct Mounts {
     hidden: BTreeSet<u64>,
     /// The stamps from before the task.
     stamps: BTreeSet<Vec<u8>>,
+    inbox: Inbox,
+    /// The other mounts on which the task writes, each with its stamp from before that.
+    outside: Vec<(Opened, Vec<u8>)>,
     doubt: Option<Doubt>,
 }
 
@@ -52,10 +58,11 @@ impl Reach {
     pub fn watch(dir: &Path) -> io::Result<Reach> {
         let changes = File::open("/proc/self/mountinfo")?;
         let mounts = Arc::new(Mutex::new(Mounts::at(dir)?));
-        let watched = mounts.clone();
+        let (watched, inbox) = (mounts.clone(), mounts.lock().inbox.socket.try_clone()?);
         std::thread::Builder::new().name("mounts".into()).spawn(move || {
             loop {
-                _ = poll(&mut [PollFd::new(&changes, PollFlags::PRI)], None);
+                let news = [(changes.as_fd(), PollFlags::PRI), (inbox.as_fd(), PollFlags::IN)];
+                _ = poll(&mut news.map(|it| PollFd::from_borrowed_fd(it.0, it.1)), None);
                 watched.lock().look_again();
             }
         })?;
@@ -67,9 +74,10 @@ impl Reach {
         let mut mounts = self.0.lock();
         mounts.look_again();
         mounts.doubt.take().map_or(Ok(()), Err)?;
-        mounts.open.values().try_for_each(|it| {
-            it.check(&mounts.stamps).map_err(|why| Doubt { path: it.path.clone(), why })
-        })
+        // A mount that we have met only during the task must never have had a mishap.
+        let is_good = |stamp: &Vec<u8>| mounts.stamps.contains(stamp) || stamp.ends_with(b".0");
+        mounts.open.values().try_for_each(|it| it.check(is_good))?;
+        mounts.outside.iter().try_for_each(|(it, before)| it.check(|stamp| stamp == before))
     }
 }
 
@@ -80,8 +88,8 @@ impl Mounts {
         let (dir, own_id, table) = (std::fs::canonicalize(given)?, mount_of(&top)?, Table::read()?);
         let is_covered = mount_of(&open(&dir, OFlags::empty())?)? != own_id;
         let own = Opened { file: top.try_clone()?, path: dir.clone(), is_covered };
-        let (open, hidden, stamps) = Default::default();
-        let mut mounts = Mounts { dir, top, open, hidden, stamps, doubt: None };
+        let ((open, hidden, stamps, outside), inbox) = (Default::default(), Inbox::open()?);
+        let mut mounts = Mounts { dir, top, open, hidden, stamps, inbox, outside, doubt: None };
         for mount in mounts.not_yet_open(&table) {
             match Opened::of(mount) {
                 Ok(Some(it)) => _ = mounts.open.insert(mount.id(), it),
@@ -111,10 +119,13 @@ impl Mounts {
     }
 
     fn look_again(&mut self) {
-        let table = match Table::read() {
-            Ok(table) => table,
-            Err(error) => return self.doubt(self.dir.clone(), error.to_string()),
-        };
+        if let Err(error) = self.look_below().and_then(|()| self.look_outside()) {
+            self.doubt(self.dir.clone(), error.to_string());
+        }
+    }
+
+    fn look_below(&mut self) -> io::Result<()> {
+        let table = Table::read()?;
         self.hidden.retain(|it| table.get(*it).is_some());
         for mount in self.not_yet_open(&table) {
             match Opened::of(mount) {
@@ -125,6 +136,26 @@ impl Mounts {
                 _ => self.doubt(mount.point().into(), "a mount has come and gone there".into()),
             }
         }
+        Ok(())
+    }
+
+    fn look_outside(&mut self) -> io::Result<()> {
+        while let Some((device, stamp)) = self.inbox.next()? {
+            let mut known = self.open.values().chain(self.outside.iter().map(|it| &it.0));
+            if known.any(|it| it.device() == Some(device)) {
+                continue;
+            }
+            let table = Table::read()?;
+            match table.with_device(device).find_map(|it| Opened::of(it).ok()?) {
+                // The task need not have come by this path.
+                Some(it) => self.outside.push((Opened { is_covered: true, ..it }, stamp)),
+                None => {
+                    let why = format!("the task has written on mount {device}, to which no path leads");
+                    self.doubt(self.dir.clone(), why)
+                }
+            }
+        }
+        Ok(())
     }
 
     fn doubt(&mut self, path: PathBuf, why: String) {
@@ -140,13 +171,19 @@ impl Opened {
         Ok(is_it.then_some(Opened { path, file, is_covered: false }))
     }
 
-    /// A mount that we have met only during the task must never have had a mishap.
-    fn check(&self, earlier: &BTreeSet<Vec<u8>>) -> Result<(), String> {
-        let [flushed, by_path] = self.stamps().map_err(|error| error.to_string())?;
-        if !earlier.contains(&flushed) && !flushed.ends_with(b".0") {
-            return Err("its mount has expired or lost a write".into());
-        }
-        (by_path == flushed).then_some(()).ok_or_else(|| "its mount has been replaced".into())
+    fn device(&self) -> Option<Device> {
+        let stat = known_of(&self.file).ok()?;
+        Some(Device { major: stat.stx_dev_major, minor: stat.stx_dev_minor })
+    }
+
+    fn check(&self, is_good: impl Fn(&Vec<u8>) -> bool) -> Result<(), Doubt> {
+        let why = match self.stamps() {
+            Err(error) => error.to_string(),
+            Ok([flushed, _]) if !is_good(&flushed) => "its mount has expired or lost a write".into(),
+            Ok([flushed, by_path]) if by_path != flushed => "its mount has been replaced".into(),
+            Ok(_) => return Ok(()),
+        };
+        Err(Doubt { path: self.path.clone(), why })
     }
 
     /// That of this mount, and that of the one to which its path leads by now. The task may have renamed or
@@ -175,9 +212,14 @@ fn link_to(file: &OwnedFd) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
-fn mount_of(file: &OwnedFd) -> io::Result<u64> {
+/// It sends no request.
+fn known_of(file: &OwnedFd) -> io::Result<Statx> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    Ok(rustix::fs::statx(file, "", flags, StatxFlags::MNT_ID)?.stx_mnt_id)
+    Ok(rustix::fs::statx(file, "", flags, StatxFlags::MNT_ID)?)
+}
+
+fn mount_of(file: &OwnedFd) -> io::Result<u64> {
+    Ok(known_of(file)?.stx_mnt_id)
 }
 
 /// See [`baton_client::Client::loss_stamp`].
