@@ -29,7 +29,9 @@ impl TaskMark {
     const SIGN: u64 = 0x0BA7;
 
     pub fn new(random: u64) -> TaskMark {
-        TaskMark((TaskMark::SIGN << TaskMark::RANDOM_BITS) | (random % (1 << TaskMark::RANDOM_BITS)))
+        TaskMark(
+            (TaskMark::SIGN << TaskMark::RANDOM_BITS) | (random % (1 << TaskMark::RANDOM_BITS)),
+        )
     }
 
     fn of(thread: u32) -> Option<TaskMark> {

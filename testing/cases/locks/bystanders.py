@@ -1,6 +1,6 @@
 """Who counts as the holder of a lost lock, and who does not."""
 import os, signal, subprocess, time
-from harness import case, error_of, put
+from harness import case, error_of, get, put
 from helpers.locks import Worker, kill_and_mount_again, lose_a_lock
 from helpers.processes import wait_until
 from helpers.users import ARTIST, OTHER
@@ -141,8 +141,9 @@ assert libc.syscall(427, ring, 2, struct.pack('i', old), 1) == 0"""
 def lost_lock_in_a_loop_device_stops_nobody(c):
     """The device clears itself when it is closed. Another may take a free one first."""
     hide = """control, config = os.open('/dev/loop-control', os.O_RDWR), struct.pack('I56xI240x', old, 4)
-while error_of(fcntl.ioctl, loop := os.open(f'/dev/loop{fcntl.ioctl(control, 0x4C82)}', os.O_RDWR), 0x4C0A, config) == 'EBUSY':
-    os.close(loop)"""
+while (error := error_of(fcntl.ioctl, loop := os.open(f'/dev/loop{fcntl.ioctl(control, 0x4C82)}', os.O_RDWR), 0x4C0A, config)) == 'EBUSY':
+    os.close(loop)
+assert not error, error"""
     return hidden_holder(c, hide, "os.close(loop)")
 
 

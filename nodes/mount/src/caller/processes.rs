@@ -109,8 +109,10 @@ pub fn name_of(process: u32) -> String {
 pub struct Descriptors {
     thread: u32,
     by_ino: FxHashMap<u64, Vec<u32>>,
-    /// Those of files that it only points at by `O_PATH`, or watches. It can have no lock of them.
-    pub unopened: Vec<u64>,
+    /// Those of `O_PATH`, through which nothing can be locked.
+    pointers: Vec<(u64, u32)>,
+    /// The files that it watches by inotify: the kernel's own number of the device, and that of the inode.
+    watched: FxHashSet<(u64, u64)>,
     /// One is of a socket in which descriptors wait to be received, or of a ring of io_uring that keeps some.
     pub has_any_in_flight: bool,
 }
@@ -119,26 +121,31 @@ impl Descriptors {
     /// `None` if we may not look.
     pub fn of(thread: u32) -> Option<Descriptors> {
         let mut by_ino = FxHashMap::<u64, Vec<u32>>::default();
-        let (mut unopened, mut has_any_in_flight) = (Vec::new(), false);
+        let (mut pointers, mut watched, mut has_any_in_flight) =
+            (Vec::new(), FxHashSet::default(), false);
         for entry in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.flatten() {
             let info = fs::read_to_string(entry.path()).unwrap_or_default();
             let count =
                 |line| ["scm_fds:", "UserFiles:"].iter().find_map(|it| str::strip_prefix(line, it));
             has_any_in_flight |= info.lines().filter_map(count).any(|it| it.trim() != "0");
-            let watches = info.lines().filter(|it| it.starts_with("inotify "));
-            let watched =
-                watches.filter_map(|it| it.split(' ').find_map(|it| it.strip_prefix("ino:")));
-            unopened.extend(watched.flat_map(|it| u64::from_str_radix(it, 16)));
+            watched.extend(info.lines().filter_map(|line| {
+                let words = line.strip_prefix("inotify ")?.split(' ');
+                let hex = |name| {
+                    u64::from_str_radix(words.clone().find_map(|it| it.strip_prefix(name))?, 16)
+                        .ok()
+                };
+                hex("sdev:").zip(hex("ino:"))
+            }));
             let flags = self::entry(&info, "flags").and_then(|it| i32::from_str_radix(it, 8).ok());
             let ino = number(&info, "ino");
             let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
             if flags.is_some_and(|it| it & libc::O_PATH != 0) {
-                unopened.extend(ino);
+                pointers.extend(ino.zip(number));
             } else if let Some((ino, number)) = ino.zip(number) {
                 by_ino.entry(ino).or_default().push(number);
             }
         }
-        Some(Descriptors { thread, by_ino, unopened, has_any_in_flight })
+        Some(Descriptors { thread, by_ino, pointers, watched, has_any_in_flight })
     }
 
     /// The same, but those of another of its process's threads if this one has ended, as a first thread may.
@@ -158,6 +165,24 @@ impl Descriptors {
 
     pub fn inos(&self) -> impl Iterator<Item = u64> {
         self.by_ino.keys().copied()
+    }
+
+    /// The same with the files that it only points at or watches.
+    pub fn all_inos(&self) -> impl Iterator<Item = u64> {
+        self.inos()
+            .chain(self.pointers.iter().map(|it| it.0))
+            .chain(self.watched.iter().map(|it| it.1))
+    }
+
+    /// Whether it is known to keep this node of that device in use, in any way.
+    pub fn uses(&self, device: Device, node: NodeId) -> bool {
+        let (ino, thread) = (node.ino().0, self.thread);
+        let pointers = self.pointers.iter().filter(|it| it.0 == ino);
+        let mut all = pointers
+            .map(|it| Descriptor { thread, number: it.1 })
+            .chain(self.with_the_ino_of(node));
+        self.watched.contains(&((device.major << 20 | device.minor).into(), ino))
+            || all.any(|it| baton_fuse::node_at(&link_to(it), device) == Ok(Some(node)))
     }
 
     /// Those of this node of that device that are writable or not, if that is given. `None` if we may not look.

@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, Once, OnceLock};
 
-use baton_fuse::{Descriptor, Device, Generation};
+use baton_fuse::{Descriptor, Device, Generation, NodeId};
 use baton_protocol::Id;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -76,8 +76,8 @@ struct Search {
 struct Signs {
     /// Some socket or ring keeps a descriptor, and Linux does not say of what.
     has_any_in_flight: bool,
-    /// The inode numbers of the locked files that somebody has been seen to use, with the lock or without.
-    in_sight: FxHashSet<u64>,
+    /// The locked files that somebody has been seen to use, with the lock or without.
+    in_sight: FxHashSet<NodeId>,
 }
 
 impl Roll {
@@ -210,7 +210,7 @@ impl Roll {
         if depth == Depth::Thorough {
             tables.extend(tables[0].others_of(process));
             for (ino, node, is_writable) in mappers::files(process, self.device) {
-                signs.in_sight.extend(self.by_ino.contains_key(&ino).then_some(ino));
+                signs.in_sight.extend(node.filter(|_| self.by_ino.contains_key(&ino)));
                 held.extend(self.places(ino).filter(|at| {
                     let entry = &self.entries[*at];
                     !entry.is_private
@@ -220,8 +220,9 @@ impl Roll {
             }
         }
         for table in &tables {
-            let used = table.inos().chain(table.unopened.iter().copied());
-            signs.in_sight.extend(used.filter(|it| self.by_ino.contains_key(it)));
+            let nodes =
+                table.all_inos().flat_map(|ino| self.places(ino)).map(|at| self.entries[at].node);
+            signs.in_sight.extend(nodes.filter(|it| table.uses(self.device, *it)));
             signs.has_any_in_flight |= table.has_any_in_flight && depth == Depth::Thorough;
             held.extend(table.inos().flat_map(|ino| self.places(ino)).filter(|at| {
                 let Entry { is_private, node, is_writable, .. } = self.entries[*at];
@@ -322,7 +323,7 @@ impl Roll {
         let in_use = remains.and_then(|it| baton_fuse::are_in_use(self.device, *it, &nodes).ok());
         let may_be_hidden = |number: usize| match in_use.as_ref().map(|it| it[number]) {
             Some(false) => false,
-            Some(true) if !signs.in_sight.contains(&nodes[number].ino().0) => true,
+            Some(true) if !signs.in_sight.contains(&nodes[number]) => true,
             _ => signs.has_any_in_flight,
         };
         (0..places.len()).filter(|it| may_be_hidden(*it)).map(|it| places[it]).collect()
