@@ -150,7 +150,8 @@ impl Mounts {
                 // The task need not have come by this path.
                 Some(it) => self.outside.push((Opened { is_covered: true, ..it }, stamp)),
                 None => {
-                    let why = format!("the task has written on mount {device}, to which no path leads");
+                    let why =
+                        format!("the task has written on mount {device}, to which no path leads");
                     self.doubt(self.dir.clone(), why)
                 }
             }
@@ -179,7 +180,9 @@ impl Opened {
     fn check(&self, is_good: impl Fn(&Vec<u8>) -> bool) -> Result<(), Doubt> {
         let why = match self.stamps() {
             Err(error) => error.to_string(),
-            Ok([flushed, _]) if !is_good(&flushed) => "its mount has expired or lost a write".into(),
+            Ok([flushed, _]) if !is_good(&flushed) => {
+                "its mount has expired or lost a write".into()
+            }
             Ok([flushed, by_path]) if by_path != flushed => "its mount has been replaced".into(),
             Ok(_) => return Ok(()),
         };
