@@ -27,6 +27,7 @@ const VOLUME: &str = ".volume";
 const PROCESS: &str = ".process";
 const SOCKET: &str = ".socket";
 const GENERATION: &str = ".generation";
+const ENDING: &str = ".ending";
 const INNER: &str = ".inner";
 const FOREIGN: &str = ".foreign";
 
@@ -240,6 +241,21 @@ impl Notes {
 
     pub fn tell_of_process(&self) {
         self.leave_signed(PROCESS, std::process::id().to_string().as_bytes());
+    }
+
+    /// This process ends the mount, which has saved all writes. The device may be free by now, so this is not signed.
+    pub fn tell_of_good_ending(&self) {
+        self.leave(ENDING, std::process::id().to_string().as_bytes());
+    }
+
+    /// For before a new process has the mount, which may have the number of an earlier one.
+    pub fn forget_ending(&self) {
+        _ = std::fs::remove_file(note_of(self.device, ENDING));
+    }
+
+    pub fn has_ended_well(&self, process: i32) -> bool {
+        std::fs::read_to_string(note_of(self.device, ENDING))
+            .is_ok_and(|it| it.parse() == Ok(process))
     }
 
     pub fn tell_of_generation(&self, generation: u32) {

@@ -245,6 +245,7 @@ pub struct Door {
     machine: Option<Machine>,
     dialer: Dialer,
     session: SessionId,
+    notes: Notes,
     /// The signal by which this process has been told to stop, or zero.
     stop: Arc<AtomicUsize>,
 }
@@ -279,6 +280,7 @@ impl Door {
             machine,
             dialer,
             session,
+            notes: notes.clone(),
             stop,
         }
     }
@@ -312,7 +314,9 @@ impl Door {
             std::process::id() != 1,
             "it is the first process of its container, which would end with it"
         );
-        let process = pidfd_open(socket_peercred(&*heir)?.pid, PidfdFlags::empty())?;
+        let pid = socket_peercred(&*heir)?.pid;
+        let process = pidfd_open(pid, PidfdFlags::empty())?;
+        self.notes.forget_ending();
         let (connection, descriptors) = self.holder.name_heir()?;
         let greeting = Greeting {
             identity: self.identity.clone(),
@@ -343,6 +347,14 @@ impl Door {
                 if let Some(signal) = self.stop() {
                     _ = pidfd_send_signal(&process, signal);
                     while !is_heard_within(&process, HOLDERS_PATIENCE) {}
+                    if !self.notes.has_ended_well(pid.as_raw_pid()) {
+                        tracing::error!(
+                            "the new process has not ended in good order; its log tells whether writes were lost"
+                        );
+                        crate::logging::flush();
+                        baton_store::exit(1)
+                    }
+                    self.notes.tell_of_good_ending();
                 }
                 baton_store::exit(0)
             }
