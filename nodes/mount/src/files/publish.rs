@@ -1,6 +1,7 @@
 //! The stores that must be in a file before it gets another name, a sync returns or the mount ends.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId};
@@ -19,6 +20,10 @@ const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
 /// How long a mount that is ending waits for write-backs, while the store refuses writes.
 const LAST_WRITE_BACK: Duration = Duration::from_secs(4);
 const LOOK_FOR_REST: Duration = Duration::from_millis(2);
+/// Of a look that takes longer, the rest was our own wait for a processor.
+const LOOK_TAKES_MAX: Duration = Duration::from_millis(20);
+/// All changes wait meanwhile.
+const STORES_PATIENCE: Duration = Duration::from_secs(2);
 /// How often a sync that waits for write-backs looks whether the store refuses writes.
 const LOOK_FOR_REFUSALS: Duration = Duration::from_secs(1);
 /// A sync has so many files written back at a time, each by a thread.
@@ -106,9 +111,19 @@ impl Files {
     }
 
     /// The same for a client that is about to expire, and lends no page until then. A call that waits for the
-    /// expiry may be in the way, so the caller must bound this.
+    /// expiry may be in the way, so this gives up once no write-back comes any more.
     pub async fn collect_all_stores(&self) {
-        until_it_holds(|| self.client.call_in_all_loans()).await
+        let (mut last, mut idle) = ((Instant::now(), 0), Duration::ZERO);
+        until_it_holds(|| {
+            let (looked, count) =
+                std::mem::replace(&mut last, (Instant::now(), self.all_write_backs.load(Relaxed)));
+            idle += looked.elapsed().min(LOOK_TAKES_MAX);
+            if count != last.1 {
+                idle = Duration::ZERO;
+            }
+            self.client.call_in_all_loans() || idle > STORES_PATIENCE
+        })
+        .await
     }
 
     /// Has the kernel write back what was stored into a file that is about to get another name, so

@@ -1,6 +1,7 @@
 //! Tells [`LastStores`](baton_fuse::LastStores) which write-backs are committed, so that our death leaves their files whole on this machine.
 
 use std::collections::hash_map::Entry;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use baton_fuse::were_stores_saved;
@@ -17,6 +18,7 @@ impl Files {
     /// The client has taken it. One that it has not taken stays unsaved for good.
     pub(super) fn note_write_back(&self, id: Id) {
         *self.write_backs.lock().entry(id).or_default() += 1;
+        self.all_write_backs.fetch_add(1, Relaxed);
     }
 
     pub(super) fn note_if_saved(&self, id: Id) {
