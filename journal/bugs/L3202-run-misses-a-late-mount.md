@@ -37,7 +37,7 @@ All four are also in 0.3.0, and come from choosing mounts by their paths in one 
 |---|---|---|
 | L4543 | One that came below the directory after the task had renamed that | Fixed: the directory is kept open, and its present path counts too |
 | L4546 | That of a working directory which another mount had covered | Fixed: the directory is opened as it was given |
-| L4542 | One that the task binds in a mount namespace of its own, from outside the directory | Open, with a case |
-| L4544 | A bind that lasts only until the task has opened something in it | Open. It is a race, and has no case |
+| L4542 | One that the task binds in a mount namespace of its own, from outside the directory | [Fixed later](L4542-run-misses-mounts-outside.md) |
+| L4544 | A bind that lasts only until the task has opened something in it | The same |
 
 The last two need the task to reach a mount that lies outside the directory. Answering for every mount of the machine would mend them, and would cover symbolic links too. But we would have to keep all of them busy, so no automounter could end any while any task runs, and one frozen mount would stop every task. The remedy is to give a directory that is above all of the task's mounts.

@@ -15,7 +15,7 @@ L4641 was fixed at once. The other nine came too late in that round, and this pa
 - **L4645.** Of two mounts on one directory, a restart brings back only the upper. Once that is unmounted, the path leads to the bare directory. `visible_in` keeps only the top of a pile, and puts no dead mount beneath it.
 
 ## Locks
-Their expected failures are in `testing/cases/locks/mistaken_holders.py` and `farm_wide.py`.
+All but H4648 [have been fixed](L4649-holders-and-bystanders.md).
 
 - **S4646.** When root has lost a `flock`, `kill_lock_holders` also kills another user's process that has the file open with `O_PATH`, or mapped it before an earlier expiry. `Roll::is_proven` takes `is_alone` as proof against everybody whom the search finds, but that counts only the handles of one node. `O_PATH` has no handle, and `look_at` matches mappings by inode number, so it finds those of a twin node too.
 - **H4647.** A mount dies under an exclusive `flock`, the holder ends, and an idle shell is still in the dead mount. All changes on the machine then give `EIO` for as long as any stranger has a descriptor waiting in a socket, and nobody is named. `has_any_in_flight` counts every socket of every user.

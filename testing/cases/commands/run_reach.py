@@ -150,3 +150,9 @@ def run_answers_for_a_mount_that_its_task_has_only_read(c):
     stop(c, "mount-1", how=signal.SIGKILL)
     if status := end(task):
         return f"a task ends with {status} for the death of a mount on which it has written nothing"
+
+
+@case(*SHORT_LEASE, bug="L4542", fails="always")
+def run_misses_the_outside_mount_of_a_task_that_has_reset_its_limits(c):
+    os.symlink(c.b, c.a + "/out")
+    return status_beside_a_crash(c, "prlimit --pid $$ --locks=unlimited:; exec 3>out/frame", *within(c.a))

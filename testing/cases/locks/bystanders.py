@@ -137,14 +137,25 @@ assert libc.syscall(427, ring, 2, struct.pack('i', old), 1) == 0"""
     return hidden_holder(c, hide, "os.close(ring)")
 
 
-@case(*LEASE, bug="L4461")
-def lost_lock_in_a_loop_device_stops_nobody(c):
+def in_a_loop_device(c):
     """The device clears itself when it is closed. Another may take a free one first."""
     hide = """control, config = os.open('/dev/loop-control', os.O_RDWR), struct.pack('I56xI240x', old, 4)
 while (error := error_of(fcntl.ioctl, loop := os.open(f'/dev/loop{fcntl.ioctl(control, 0x4C82)}', os.O_RDWR), 0x4C0A, config)) == 'EBUSY':
     os.close(loop)
 assert not error, error"""
     return hidden_holder(c, hide, "os.close(loop)")
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_loop_device_stops_nobody(c):
+    return in_a_loop_device(c)
+
+
+@case(*LEASE, bug="L4461", fails="sometimes")
+def lost_lock_in_a_loop_device_stops_nobody_beside_a_reader(c):
+    """Any descriptor that waits in a socket of the machine hides this."""
+    put(c.a + "/queue", b""), Worker(c).does("reader = os.open(path, os.O_RDONLY)")
+    return in_a_loop_device(c)
 
 
 def children_go_on(c, fault):

@@ -5,7 +5,7 @@ from helpers.constants import PAGE
 from helpers.processes import wait_until
 from helpers.stores import servers, start
 from mounts.mending import lose_appends
-from mounts.replacements import begin_to_replace, end, has_mail, replace, struck
+from mounts.replacements import begin_to_replace, end, has_mail, lose_a_store, replace, struck
 from mounts.restarts import FRAME, by_up, mounts_at
 
 PROMISE = "D10"
@@ -84,6 +84,51 @@ def restart_loses_the_stores_of_a_neighbours_mappers(c):
     assert wait_until(lambda: c.times_logged("first", "expired"), 90)
     [(os.kill(it, signal.SIGKILL), os.waitpid(it, 0)) for it in pids], error_of(os.close, lock), run("sync", "-f", first)
     return lost_stores(c, first, made)
+
+
+@case(*ONE_SERVER, "--write-lease", "600s", bug="L4368", fails="sometimes")
+def crash_loses_the_stores_of_a_slow_neighbours_mappers(c):
+    """The mount that expires gets only a moment every three seconds, until it has begun to collect them."""
+    first, second, node = node_with_two_mounts(c)
+    made, pids = start_mappers(c, first, 0)
+    lock = locked(second)
+    put(first + "/texture", FRAME), c.signal("first", signal.SIGSTOP), node.kill(), node.wait()
+    for _ in range(6):
+        c.signal("first", signal.SIGCONT), time.sleep(0.001), c.signal("first", signal.SIGSTOP), time.sleep(3)
+    c.signal("first", signal.SIGCONT)
+    assert wait_until(lambda: c.times_logged("first", "expired"), 90)
+    [(os.kill(it, signal.SIGKILL), os.waitpid(it, 0)) for it in pids], error_of(os.close, lock), run("sync", "-f", first)
+    return lost_stores(c, first, made)
+
+
+def status_of_a_stop_beside_a_replacement(c, meanwhile):
+    """The old process is told to stop while it stands still for the new one."""
+    os.mkdir(path := c.dir + "/mnt/node")
+    old, c.a = mount_of_the_node(c, "old", path), path
+    meanwhile()
+    heir = begin_to_replace(c, "new", prefix=struck(c, "signal=STOP:when=2"))
+    assert wait_until(lambda: c.times_logged("strace", "stopped by SIGSTOP") and (has_mail(heir.pid) or c.times_logged("strace", ") = 4") == 2), 90)
+    old.terminate(), heir.send_signal(signal.SIGCONT)
+    statuses = old.wait(90), heir.wait(90)
+    assert c.times_logged("old", "handed over")
+    return statuses
+
+
+@case(*ONE_SERVER, "--write-lease", "12s", bug="W4545")
+def stop_beside_a_replacement_hides_a_loss(c):
+    def lose():
+        put(c.a + "/frame", bytes(PAGE))
+        lose_a_store(c, pages := mmap.mmap(fd := os.open(c.a + "/frame", os.O_RDWR), 0), "old")
+        error_of(pages.close), error_of(os.close, fd)
+
+    if (statuses := status_of_a_stop_beside_a_replacement(c, lose)) != (1, 1):
+        return f"after a loss, the process that was told to stop and its heir have ended with {statuses}"
+
+
+@case(*ONE_SERVER, bug="W4545")
+def stop_beside_a_replacement_fails_without_a_loss(c):
+    if (statuses := status_of_a_stop_beside_a_replacement(c, lambda: put(c.a + "/frame", FRAME))) != (0, 0):
+        return f"the process that was told to stop and its heir have ended with {statuses}"
 
 
 @case(*ONE_SERVER, "--write-lease", "600s", bug="L4369")
