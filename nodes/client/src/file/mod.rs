@@ -2,7 +2,7 @@
 
 mod catch_up;
 pub(crate) mod read;
-mod readahead;
+pub(crate) mod readahead;
 mod streams;
 mod write_back;
 

@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use baton_protocol::{WINDOW, block};
 
-use crate::blocks::SMALL_BLOCK;
+use crate::blocks::{AHEAD_MAX, Pace, SMALL_BLOCK, StreamBudget};
 
 /// The kernel has two read-aheads under way, whose requests are served in any order.
 const REORDERING: u64 = 8 << 20;
-pub(crate) const AHEAD_MAX: u64 = 16 * WINDOW;
 
 /// How a handle has been read so far.
 #[derive(Default)]
@@ -18,6 +17,7 @@ pub(crate) struct ReadaheadState {
     streak: u64,
     fetched_to: u64,
     passed_to: u64,
+    pace: Pace,
     /// The last layout could not be cached.
     pub contended: bool,
     /// A read has waited for the store since the file's neighbours were last guessed.
@@ -26,7 +26,7 @@ pub(crate) struct ReadaheadState {
 
 impl ReadaheadState {
     /// What to fetch ahead of this read. It comes in large steps, which make large requests.
-    pub fn ahead_of(&mut self, read: Range<u64>, limit: u64) -> Option<Range<u64>> {
+    pub fn ahead_of(&mut self, read: Range<u64>, budget: &StreamBudget) -> Option<Range<u64>> {
         if read.start.abs_diff(self.next) > self.streak.min(REORDERING) {
             let ReadaheadState { contended, has_waited, .. } = *self;
             *self = ReadaheadState { contended, has_waited, ..ReadaheadState::default() };
@@ -34,7 +34,10 @@ impl ReadaheadState {
         self.next = self.next.max(read.end);
         self.streak += read.end - read.start;
         // A lone tile is no reason to fetch more, but the first part of a file is.
-        let in_order = read.start == 0 || self.streak > read.end - read.start;
+        if read.start > 0 && self.streak == read.end - read.start {
+            return None;
+        }
+        let limit = budget.allow(&mut self.pace, read.end - read.start);
         let window = self.streak.saturating_mul(4).min(limit);
         let (start, mut end) = (self.fetched_to.max(self.next), self.next + window);
         // A long stream keeps its window full, with one request for each block.
@@ -42,7 +45,7 @@ impl ReadaheadState {
             end -= end % WINDOW;
         }
         let due = start + WINDOW.min(window / 2) <= end;
-        (in_order && due && self.streak >= block::STRIPE).then(|| {
+        (due && self.streak >= block::STRIPE).then(|| {
             self.fetched_to = end;
             start..end
         })
@@ -70,19 +73,20 @@ mod tests {
 
     #[test]
     fn a_stream_is_fetched_ahead_and_a_tile_is_not() {
-        let mut readahead = ReadaheadState::default();
-        assert_eq!(readahead.ahead_of(9000 * K..9128 * K, AHEAD_MAX), None);
-        assert_eq!(readahead.ahead_of(0..128 * K, AHEAD_MAX), Some(128 * K..640 * K));
-        assert_eq!(readahead.ahead_of(128 * K..256 * K, AHEAD_MAX), Some(640 * K..1280 * K));
-        assert_eq!(readahead.ahead_of(5000 * K..5128 * K, AHEAD_MAX), None);
+        let (mut readahead, budget) = (ReadaheadState::default(), StreamBudget::new(256 << 20));
+        assert_eq!(readahead.ahead_of(9000 * K..9128 * K, &budget), None);
+        assert_eq!(readahead.ahead_of(0..128 * K, &budget), Some(128 * K..640 * K));
+        assert_eq!(readahead.ahead_of(128 * K..256 * K, &budget), Some(640 * K..1280 * K));
+        assert_eq!(readahead.ahead_of(5000 * K..5128 * K, &budget), None);
     }
 
     #[test]
     fn a_stream_whose_requests_come_out_of_order_is_fetched_and_passed_block_by_block() {
         const M: u64 = K * K;
+        let budget = StreamBudget::new(256 << 20);
         let (mut readahead, mut steps, mut passed) = (ReadaheadState::default(), vec![], vec![]);
         for at in (0..400).map(|number| if number < 32 { number } else { number ^ 3 }) {
-            steps.extend(readahead.ahead_of(at * M..(at + 1) * M, AHEAD_MAX).filter(|_| at >= 32));
+            steps.extend(readahead.ahead_of(at * M..(at + 1) * M, &budget).filter(|_| at >= 32));
             passed.extend(readahead.passed());
         }
         let blocks = |numbers: Range<u64>| numbers.map(|it| it * WINDOW..(it + 1) * WINDOW);

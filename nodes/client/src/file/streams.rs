@@ -4,15 +4,13 @@ use baton_client_core::View;
 use baton_protocol::Source;
 
 use super::read::claim;
-use super::readahead::AHEAD_MAX;
 use crate::File;
 use crate::blocks::{Block, Intent};
 
 impl File {
     pub(super) fn read_ahead(&self, read: &View) {
         let driver = self.client.driver();
-        let limit = AHEAD_MAX.min(driver.blocks.capacity() as u64 / 4);
-        let ahead = self.readahead.lock().ahead_of(read.range.clone(), limit);
+        let ahead = self.readahead.lock().ahead_of(read.range.clone(), &driver.blocks.streams);
         if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
             && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
         {

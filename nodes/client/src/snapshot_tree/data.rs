@@ -11,10 +11,6 @@ use crate::blocks::{Fault, Intent};
 use crate::file::read::{LAYOUT_SPAN, claim, gather};
 use crate::{Error, Excerpt, Result};
 
-/// The kernel makes its reads this long only for a program that reads in order.
-const STREAMING: u64 = 128 << 10;
-const AHEAD_MAX: u64 = 4 * baton_protocol::WINDOW;
-
 fn within(layout: &Layout, range: Range<u64>) -> impl Iterator<Item = Extent> {
     let rest = &layout.extents[layout.extents.partition_point(|it| it.end() <= range.start)..];
     rest.iter().map_while(move |it| it.clipped(range.clone()))
@@ -36,12 +32,11 @@ impl SnapshotTree {
                     driver,
                     file.id(),
                     part.clone(),
-                    within(&layout, part),
+                    within(&layout, part.clone()),
                     Intent::Read,
                 ));
-                if u64::from(len) >= STREAMING && self.goes_on(file, &range) {
-                    let ahead = (4 * start).min(AHEAD_MAX).min(driver.blocks.capacity() as u64 / 4);
-                    let ahead = start..(start + ahead / 2).next_multiple_of((ahead / 2).max(1));
+                let ahead = file.readahead.lock().ahead_of(part, &driver.blocks.streams);
+                if let Some(ahead) = ahead {
                     claim(
                         driver,
                         file.id(),
@@ -84,12 +79,6 @@ impl SnapshotTree {
             };
         }
         if wants_data || start >= file.attr.size { Err(Error::NoData) } else { Ok(file.attr.size) }
-    }
-
-    /// Whether the read begins about where the file's last one ended.
-    fn goes_on(&self, file: &PastNode, read: &Range<u64>) -> bool {
-        let last = file.read_to.swap(read.end, std::sync::atomic::Ordering::Relaxed);
-        last.abs_diff(read.start) <= 2 * (read.end - read.start)
     }
 
     /// It covers the offset.

@@ -8,7 +8,6 @@ mod names;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use baton_protocol::permission::{Identities, Need};
@@ -21,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::names::Page;
 pub use self::names::PastName;
+use crate::file::readahead::ReadaheadState;
 use crate::{Attr, Client, Result};
 
 /// No inode has a number that begins with these three bits, and no other node of a mount.
@@ -47,9 +47,8 @@ pub struct PastNode {
     parent_shown: Ino,
     /// The user `nobody` may search every directory on the way here from the snapshot's top.
     is_reached_by_nobody: bool,
-    /// Where its last long read ended.
     #[serde(skip)]
-    read_to: Arc<AtomicU64>,
+    readahead: Arc<Mutex<ReadaheadState>>,
 }
 
 /// One snapshot.
@@ -167,7 +166,7 @@ impl SnapshotTree {
             parent: ino,
             parent_shown: ino,
             is_reached_by_nobody: true,
-            read_to: Arc::default(),
+            readahead: Arc::default(),
         };
         Ok(Some(self.node(ino.0).unwrap_or(new)))
     }
@@ -223,7 +222,7 @@ impl SnapshotTree {
             parent: dir.number,
             parent_shown: dir.attr.ino,
             is_reached_by_nobody,
-            read_to: Arc::default(),
+            readahead: Arc::default(),
         })
     }
 
