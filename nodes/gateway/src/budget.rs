@@ -1,20 +1,21 @@
 //! The memory that calls may hold while they are under way: by link, by credential, and in all.
 //!
 //! Uploads get half of it at most, so that reads do not wait behind a store that is slow to write.
+//! They and read-ahead together leave an eighth to the reads that programs wait for.
 
 mod outflow;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use baton_net::blocks::LINK_WINDOW;
+use baton_net::blocks::{LINK_WINDOW, Lane};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::outflow::Outflow;
 
-/// Both of a polite client's windows.
-const LINK_BYTES: usize = 2 * LINK_WINDOW as usize;
+/// All of a polite client's windows.
+const LINK_BYTES: usize = 3 * LINK_WINDOW as usize;
 const PROBES_PER_LINK: usize = 16;
 /// With less than this in all, the largest call might never fit.
 const BUFFERS_MIN: u64 = 16 << 20;
@@ -29,12 +30,14 @@ pub struct Budgets {
 
 struct Share {
     calls: Semaphore,
+    unawaited: Semaphore,
     uploads: Semaphore,
 }
 
 impl Share {
     fn of(bytes: usize) -> Share {
-        Share { calls: Semaphore::new(bytes), uploads: Semaphore::new(bytes / 2) }
+        let [calls, unawaited, uploads] = [bytes, bytes / 8 * 7, bytes / 2].map(Semaphore::new);
+        Share { calls, unawaited, uploads }
     }
 }
 
@@ -49,7 +52,7 @@ pub struct Budget<'a> {
 /// What one call holds. It is given back when this is dropped.
 pub struct Room<'a> {
     budget: &'a Budget<'a>,
-    is_upload: bool,
+    lane: Lane,
     link: SemaphorePermit<'a>,
     shared: Vec<SemaphorePermit<'a>>,
 }
@@ -96,15 +99,15 @@ impl Budgets {
 impl Budget<'_> {
     /// Waits while the link's own calls are in the way, which a polite client's never are. The room
     /// has no memory yet.
-    pub async fn enter(&self, bytes: u32, is_upload: bool) -> Room<'_> {
+    pub async fn enter(&self, bytes: u32, lane: Lane) -> Room<'_> {
         let link = self.link.acquire_many(bytes).await.expect("budgets are never closed");
-        Room { budget: self, is_upload, link, shared: Vec::new() }
+        Room { budget: self, lane, link, shared: Vec::new() }
     }
 
     /// A probe needs no memory, so that it waits for no other kind of call.
     pub async fn enter_probe(&self) -> Room<'_> {
         let link = self.probes.acquire().await.expect("budgets are never closed");
-        Room { budget: self, is_upload: false, link, shared: Vec::new() }
+        Room { budget: self, lane: Lane::Awaited, link, shared: Vec::new() }
     }
 }
 
@@ -124,8 +127,8 @@ impl<'a> Room<'a> {
         }
     }
 
-    pub fn is_for(&self, bytes: u32, is_upload: bool) -> bool {
-        (self.bytes(), self.is_upload) == (bytes, is_upload)
+    pub fn is_for(&self, bytes: u32, lane: Lane) -> bool {
+        (self.bytes(), self.lane) == (bytes, lane)
     }
 
     fn bytes(&self) -> u32 {
@@ -135,7 +138,16 @@ impl<'a> Room<'a> {
     /// Every call takes from them in this order, so that no two wait for each other.
     fn pools(&self) -> impl Iterator<Item = &'a Semaphore> + use<'a> {
         let shares = [&*self.budget.credential, self.budget.total];
-        let uploads = self.is_upload.then(|| shares.map(|share| &share.uploads));
-        uploads.into_iter().flatten().chain(shares.map(|share| &share.calls))
+        let passed_by = match self.lane {
+            Lane::Uploads => 0,
+            Lane::Ahead => 1,
+            Lane::Awaited => 2,
+        };
+        let pools = [
+            shares.map(|it| &it.uploads),
+            shares.map(|it| &it.unawaited),
+            shares.map(|it| &it.calls),
+        ];
+        pools.into_iter().skip(passed_by).flatten()
     }
 }

@@ -7,6 +7,7 @@
 //! | Module | What it owns |
 //! |---|---|
 //! | [`link`] | One client's connection. All of its calls run in one task, so a call crosses no thread |
+//! | [`outbox`] | The order in which a link's answers leave |
 //! | [`budget`] | The memory that calls may hold, by link, by credential and in all |
 //! | [`cache`] | Hot ranges of blocks, each fetched once however many ask |
 //! | [`reads`] | What is sent for a read of a block |
@@ -25,6 +26,7 @@ pub mod delays;
 mod heat;
 mod link;
 pub mod pace;
+mod outbox;
 mod packs;
 pub mod queue;
 mod reads;

@@ -1,9 +1,9 @@
-//! A gateway's end of one link. Its loops share one task: one reads calls, two find memory for those
+//! A gateway's end of one link. Its loops share one task: one reads calls, three find memory for those
 //! that must wait, one runs them, and one sends their answers.
 //!
 //! The link is read however busy the gateway is, so that no read or probe waits behind an upload.
 //! A write that finds no memory loses its body and keeps its place, and the client is invited to send
-//! it again when its turn comes. Each link has one read and one write in the gateway's queues for
+//! it again when its turn comes. Each link has one call of each lane in the gateway's queues for
 //! memory, so links take turns. No call is turned away for having waited.
 
 use std::convert::Infallible;
@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_net::blocks::{
-    Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Progress, Reply, Request,
+    Answer, Call, FRAME_MAX, FrameReader, FrameWriter, HEARTBEAT, Progress, Reply, Request,
 };
 use baton_net::greeting::Welcome;
 use baton_net::{Connection, Error, clock};
@@ -28,6 +28,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Room};
+use crate::outbox::{Outbox, Parcel};
 use crate::queue::Sounding;
 use crate::{Caller, Gateway, Usage};
 
@@ -35,6 +36,8 @@ use crate::{Caller, Gateway, Usage};
 /// loses its link, unless that has carried [`LEAST_PROGRESS`] meanwhile.
 const TRANSFER: Duration = Duration::from_secs(10);
 const LEAST_PROGRESS: usize = 64 << 10;
+/// No answer can pass what the socket has taken.
+const UNSENT_MAX: u32 = FRAME_MAX as u32 / 2;
 /// Enough for the largest frame at that pace.
 const TRANSFERS_MAX: u64 = OBJECT_MAX / LEAST_PROGRESS as u64 + 1;
 
@@ -73,7 +76,7 @@ async fn while_moving<T>(
     }
 }
 
-/// The calls of one kind that wait for memory, in order.
+/// The calls of one lane that wait for memory, in order.
 struct Waiting<'a> {
     queue: mpsc::UnboundedSender<(Call, Room<'a>, Arc<()>)>,
     /// Each call that waits has a clone of this.
@@ -82,7 +85,7 @@ struct Waiting<'a> {
 
 // A call holds its room from its header to its answer, which bounds the queues of these.
 type Arrived<'a> = (Call, Bytes, Room<'a>);
-type Answered<'a> = (u64, Reply, Vec<Bytes>, Option<Room<'a>>);
+type Answered<'a> = (Request, Parcel<Room<'a>>);
 
 pub async fn serve(
     gateway: &Gateway,
@@ -92,7 +95,7 @@ pub async fn serve(
 ) -> Result<(), Error> {
     let budget = gateway.budgets.for_link(caller.credential);
     timeout(TRANSFER, connection.send(&Welcome::Accepted { term: 0 })).await??;
-    let (reader, writer) = connection.into_frames()?;
+    let (reader, writer) = connection.limit_unsent(UNSENT_MAX).into_frames()?;
     let (under_way, invitation) = (watch::Sender::new(0), watch::Sender::new(None));
     let link = Link {
         gateway,
@@ -108,7 +111,8 @@ pub async fn serve(
         number: fastrand::u64(..),
     };
     let ((arrive, arrived), (answer, answered)) = (mpsc::unbounded(), mpsc::unbounded());
-    let ((reads, waiting_reads), (writes, waiting_writes)) = (Waiting::new(), Waiting::new());
+    let [(awaited, awaited_queue), (ahead, ahead_queue), (uploads, uploads_queue)] =
+        [(); 3].map(|()| Waiting::new());
 
     let invite = answer.clone();
     let talk = async {
@@ -116,9 +120,10 @@ pub async fn serve(
             // Receiving can use up the task's whole turn, and must not hold back a heartbeat.
             biased;
             ended = link.send(writer, answered) => ended,
-            ended = link.receive(reader, reads, writes, arrive.clone()) => ended,
-            ended = admit(waiting_reads, arrive) => ended,
-            ended = link.invite(waiting_writes, invite) => ended,
+            ended = link.receive(reader, [awaited, ahead, uploads], arrive.clone()) => ended,
+            ended = admit(awaited_queue, arrive.clone()) => ended,
+            ended = admit(ahead_queue, arrive) => ended,
+            ended = link.invite(uploads_queue, invite) => ended,
             () = end => Err(Error::Closed),
         };
         link.invitation.send_replace(None);
@@ -178,14 +183,13 @@ impl<'a> Link<'a> {
         let _call = self.usage.begin(call.request.is_upload());
         let result = self.gateway.answer(&self.caller, call.request, body).await;
         let (reply, body) = result.unwrap_or_else(|error| (Reply::Failed(error), Vec::new()));
-        (call.number, reply, body, Some(room))
+        (call.request, Parcel { number: call.number, reply, body, room: Some(room) })
     }
 
     async fn receive(
         &self,
         mut reader: FrameReader,
-        reads: Waiting<'a>,
-        writes: Waiting<'a>,
+        lanes: [Waiting<'a>; 3],
         arrive: mpsc::UnboundedSender<Arrived<'a>>,
     ) -> Result<Infallible, Error> {
         loop {
@@ -203,17 +207,18 @@ impl<'a> Link<'a> {
             }
             self.under_way.send_modify(|calls| *calls += 1);
             let _call = self.usage.begin(is_upload);
-            let waiting = if is_upload { &writes } else { &reads };
-            let kept = self.take_invitation(call.number).filter(|it| it.is_for(cost, is_upload));
+            let lane = call.request.lane();
+            let waiting = &lanes[lane as usize];
+            let kept = self.take_invitation(call.number).filter(|it| it.is_for(cost, lane));
             let (room, may_run) = match (call.request, kept) {
                 (Request::Announce { .. }, kept) => {
                     drop(kept);
-                    (self.budget.enter(cost, is_upload).await, false)
+                    (self.budget.enter(cost, lane).await, false)
                 }
                 (_, Some(room)) => (room, true),
                 (Request::Probe, None) => (self.budget.enter_probe().await, true),
                 (_, None) => {
-                    let mut room = self.budget.enter(cost, is_upload).await;
+                    let mut room = self.budget.enter(cost, lane).await;
                     let may_run = waiting.is_empty() && room.try_to_fill();
                     (room, may_run)
                 }
@@ -251,7 +256,11 @@ impl<'a> Link<'a> {
                 room.fill().await;
             }
             self.invitation.send_replace(Some((call.number, room)));
-            let _ = answer.unbounded_send((call.number, Reply::Invited, Vec::new(), None));
+            let (number, reply) = (call.number, Reply::Invited);
+            let _ = answer.unbounded_send((
+                call.request,
+                Parcel { number, reply, body: Vec::new(), room: None },
+            ));
             let mut invitation = self.invitation.subscribe();
             // The invitation, and the write after it, may each be behind other frames.
             let moved = || self.bytes_in.load(Relaxed) + self.bytes_out.load(Relaxed);
@@ -273,15 +282,27 @@ impl<'a> Link<'a> {
         mut writer: FrameWriter,
         mut answered: mpsc::UnboundedReceiver<Answered<'_>>,
     ) -> Result<Infallible, Error> {
+        let mut outbox = Outbox::new();
         loop {
-            let (mut reply, body, _room) = tokio::select! {
-                biased;
-                next = answered.next() => {
-                    let (number, reply, body, room) = next.ok_or(Error::Closed)?;
-                    self.under_way.send_modify(|calls| *calls -= 1);
+            while let Some(Some((request, parcel))) = answered.next().now_or_never() {
+                outbox.push(&request, parcel);
+            }
+            let (mut reply, body, _room) = match outbox.pop() {
+                Some((Parcel { number, reply, body, room }, is_last)) => {
+                    if is_last {
+                        self.under_way.send_modify(|calls| *calls -= 1);
+                    }
                     (Some((number, reply)), body, room)
                 }
-                () = self.heartbeat_is_due() => (None, Vec::new(), None),
+                None => tokio::select! {
+                    biased;
+                    next = answered.next() => {
+                        let (request, parcel) = next.ok_or(Error::Closed)?;
+                        outbox.push(&request, parcel);
+                        continue;
+                    }
+                    () = self.heartbeat_is_due() => (None, Vec::new(), None),
+                },
             };
             let is_stalled = reply.is_some() && self.gateway.backend.is_stalled();
             let received = std::mem::take(&mut *self.received.lock());
@@ -298,6 +319,10 @@ impl<'a> Link<'a> {
             let note = |bytes| _ = self.bytes_out.fetch_add(bytes, Relaxed);
             let sending = writer.send_and_tell(&answer, &body, note);
             while_moving(|| self.bytes_out.load(Relaxed), sending).await??;
+            // While the socket takes all that it is given, nothing else would let the link read its calls.
+            if len == FRAME_MAX {
+                tokio::task::yield_now().await;
+            }
         }
     }
 

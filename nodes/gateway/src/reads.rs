@@ -59,7 +59,7 @@ impl Gateway {
         } else {
             needed
         };
-        let reply = Reply::Part { sent, wants_echo: false, hint };
+        let reply = Reply::Part { sent, wants_echo: false, hint, rest: 0 };
         if sent.is_empty() {
             return Ok((reply, Vec::new()));
         }

@@ -1,15 +1,10 @@
 """How much a mount fetches for programs that read large files in order."""
 import os, random, time
 from harness import case, child, put
+from helpers.traffic import MIB, on_loopback
 
 PROMISE = "D15"
-MIB = 1 << 20
 SMALL_CACHE = ("--gateways", "1", "--mount-options", "memory_cache=64MiB")
-
-
-def on_loopback():
-    """Each case has a network of its own."""
-    return int(next(it for it in open("/proc/self/net/dev") if "lo:" in it).split()[1])
 
 
 def times_fetched(c, streams, mib, folder=lambda: ""):

@@ -57,12 +57,23 @@ impl FrameReader {
     pub async fn body(
         &mut self,
         len: usize,
-        mut progress: impl FnMut(Progress),
+        progress: impl FnMut(Progress),
     ) -> Result<Bytes, Error> {
-        let (mut body, mut told, mut told_at) = (Vec::with_capacity(len), 0, clock::tick());
+        let mut body = Vec::with_capacity(len);
+        self.append_body(&mut body, len, progress).await?;
+        Ok(body.into())
+    }
+
+    pub async fn append_body(
+        &mut self,
+        body: &mut Vec<u8>,
+        len: usize,
+        mut progress: impl FnMut(Progress),
+    ) -> Result<(), Error> {
+        let (len, mut told, mut told_at) = (body.len() + len, body.len(), clock::tick());
         while body.len() < len {
             let missing = len - body.len();
-            if self.0.read_buf(&mut (&mut body).limit(missing)).await? == 0 {
+            if self.0.read_buf(&mut (&mut *body).limit(missing)).await? == 0 {
                 return Err(Error::Closed);
             }
             let (bytes, took) = (body.len() - told, clock::tick() - told_at);
@@ -71,7 +82,7 @@ impl FrameReader {
                 (told, told_at) = (body.len(), told_at + took);
             }
         }
-        Ok(body.into())
+        Ok(())
     }
 
     pub async fn skip_body(

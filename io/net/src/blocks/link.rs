@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use baton_protocol::Id;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -31,17 +32,49 @@ pub enum Sign {
 /// One connection to one gateway, for all the sessions of a process. It closes when it is dropped.
 pub struct BlockLink {
     calls: Arc<Mutex<Calls>>,
-    /// Writes have a lane of their own, so that a read never waits for a queue of uploads.
-    writes: Lane,
-    others: Lane,
+    /// One for each [lane](super::Lane).
+    windows: [Window; 3],
+    /// Writes have a queue of their own, so that a read never waits for it. The windows bound both.
+    writes: mpsc::UnboundedSender<Queued>,
+    others: mpsc::UnboundedSender<Queued>,
     /// Known once the gateway has been greeted.
     wire: watch::Receiver<Option<u16>>,
 }
 
-struct Lane {
-    window: Arc<Semaphore>,
-    /// The window bounds it.
-    queue: mpsc::UnboundedSender<Queued>,
+/// While it is full, the reads of different files take turns.
+struct Window {
+    bytes: Arc<Semaphore>,
+    /// Of the calls that wait with one file, only the holder of its lock is in line for `bytes`.
+    lines: Mutex<BTreeMap<Option<Id>, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl Window {
+    fn new() -> Window {
+        Window { bytes: Arc::new(Semaphore::new(LINK_WINDOW as usize)), lines: Mutex::default() }
+    }
+
+    async fn enter(&self, file: Option<Id>, cost: u32) -> Option<OwnedSemaphorePermit> {
+        let line = {
+            let mut lines = self.lines.lock();
+            if let Some(line) = lines.get(&file).and_then(Weak::upgrade) {
+                line
+            } else if let Ok(place) = self.bytes.clone().try_acquire_many_owned(cost) {
+                return Some(place);
+            } else {
+                let line = Arc::default();
+                lines.insert(file, Arc::downgrade(&line));
+                line
+            }
+        };
+        let line = scopeguard::guard(line, |line| {
+            let mut lines = self.lines.lock();
+            if Arc::into_inner(line).is_some() {
+                lines.remove(&file);
+            }
+        });
+        let _first = line.lock().await;
+        self.bytes.clone().acquire_many_owned(cost).await.ok()
+    }
 }
 
 /// What is to be sent, by the number of its call.
@@ -73,6 +106,13 @@ struct Unanswered {
     _place: Option<OwnedSemaphorePermit>,
 }
 
+/// An answer whose body is arriving.
+struct Arriving {
+    reply: Option<(u64, Reply)>,
+    body: Vec<u8>,
+    len: usize,
+}
+
 impl BlockLink {
     /// Calls may be made at once, and wait for the connection.
     pub fn dial(
@@ -90,14 +130,12 @@ impl BlockLink {
         address: String,
         heard: impl Fn(Sign) + Send + Sync + 'static,
     ) -> BlockLink {
-        let lane = || {
-            let (queue, queued) = mpsc::unbounded_channel();
-            (Lane { window: Arc::new(Semaphore::new(LINK_WINDOW as usize)), queue }, queued)
-        };
-        let ((writes, queued_writes), (others, queued_others)) = (lane(), lane());
+        let ((writes, queued_writes), (others, queued_others)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (greeted, wire) = watch::channel(None);
-        let link = BlockLink { calls: Arc::default(), writes, others, wire };
-        let (calls, urgent) = (link.calls.clone(), link.others.queue.downgrade());
+        let windows = [(); 3].map(|()| Window::new());
+        let link = BlockLink { calls: Arc::default(), windows, writes, others, wire };
+        let (calls, urgent) = (link.calls.clone(), link.others.downgrade());
         tokio::spawn(async move {
             let run = async {
                 let connection = timeout(GREETING, dialer.call_at(&address, purpose));
@@ -131,11 +169,12 @@ impl BlockLink {
     /// Fails only if the link breaks, and then says why. If the future is dropped before the request
     /// has left, the request is not sent.
     pub async fn call(&self, request: Request, body: Bytes) -> Result<(Reply, Bytes), String> {
-        let lane = if request.is_upload() { &self.writes } else { &self.others };
+        let queue = if request.is_upload() { &self.writes } else { &self.others };
+        let file = request.subject().filter(|_| !request.is_upload());
         let cost = request.cost(body.len()).min(LINK_WINDOW);
         let place = match request {
             Request::Probe => None,
-            _ => lane.window.clone().acquire_many_owned(cost).await.ok(),
+            _ => self.windows[request.lane() as usize].enter(file, cost).await,
         };
         let (caller, answer) = oneshot::channel();
         {
@@ -147,7 +186,7 @@ impl BlockLink {
             calls.unanswered.insert(number, call);
             calls.writes += usize::from(request.is_upload());
             // If nobody takes from the queue any more, the link is about to fail all of its calls.
-            let _ = lane.queue.send(Queued::Call(number));
+            let _ = queue.send(Queued::Call(number));
         }
         answer.await.map_err(|_| self.calls.lock().failure.clone().unwrap_or_default())
     }
@@ -172,6 +211,13 @@ impl Calls {
             }
             (false, _) => Some((call.request, call.body.clone())),
         }
+    }
+
+    /// The length of a body whose first frame has `len`. `None` if that is far more than its call has asked for.
+    fn whole_len(&self, reply: &Option<(u64, Reply)>, len: usize) -> Option<usize> {
+        let Some((number, Reply::Part { rest: rest @ 1.., .. })) = reply else { return Some(len) };
+        let asked = self.unanswered.get(number)?.request.cost(0) as usize;
+        Some(len + *rest as usize).filter(|len| *len <= 2 * asked)
     }
 
     fn remove(&mut self, number: u64) -> Option<Unanswered> {
@@ -210,6 +256,8 @@ async fn receive(
     urgent: mpsc::WeakUnboundedSender<Queued>,
     heard: impl Fn(Sign),
 ) -> Result<Infallible, Error> {
+    // By their calls' numbers, between their frames.
+    let mut begun = BTreeMap::<u64, Arriving>::new();
     loop {
         let (Answer { reply, is_stalled, is_crowded, received }, len) = reader.header().await?;
         let show_life = || (!is_stalled).then(|| heard(Sign::Life));
@@ -232,7 +280,23 @@ async fn receive(
             show_life();
             heard(Sign::Received(progress));
         };
-        let body = reader.body(len, progress).await?;
+        let mut arriving = match reply {
+            Some((number, Reply::More)) => begun.remove(&number).ok_or(Error::Junk)?,
+            Some((number, _)) if begun.contains_key(&number) => return Err(Error::Junk),
+            reply => {
+                let len = calls.lock().whole_len(&reply, len).ok_or(Error::Junk)?;
+                Arriving { reply, body: Vec::with_capacity(len), len }
+            }
+        };
+        let rest = (arriving.len - arriving.body.len()).checked_sub(len).ok_or(Error::Junk)?;
+        reader.append_body(&mut arriving.body, len, progress).await?;
+        if let Some((number, _)) = arriving.reply
+            && rest > 0
+        {
+            begun.insert(number, arriving);
+            continue;
+        }
+        let (reply, body) = (arriving.reply, arriving.body.into());
         let mut calls = calls.lock();
         match reply {
             None => {}

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::security::SessionSecret;
 
-/// A client keeps at most this many bytes of reads, and as many of writes, under way on one link.
+/// A client keeps at most this many bytes under way in each [`Lane`] of a link.
 /// A gateway has room for that, so it never has to stop reading from a polite client.
 pub const LINK_WINDOW: u32 = 32 << 20;
 /// Every call counts as at least this many bytes, which limits their number too.
@@ -28,6 +28,8 @@ pub const CALL_COST_MIN: u32 = 64 << 10;
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
 /// An answer that asks for an echo gets it when so much of its body has arrived, or all.
 pub const ECHO_AFTER: usize = 256 << 10;
+/// A longer [`Reply::Part`] comes in several frames, between which other answers can pass.
+pub const FRAME_MAX: usize = ECHO_AFTER;
 /// The first wire that has [`Request::Part`].
 pub const WIRE_OF_PARTS: u16 = 21;
 
@@ -99,12 +101,24 @@ pub enum Reply {
     Failed(StoreError),
     /// The block is read too much for one gateway. The client asks any, at random.
     Hot,
-    /// The frame's body is the proven form of this span.
+    /// The body is the proven form of this span. It has `rest` more bytes than this frame.
     Part {
         sent: Span,
         wants_echo: bool,
         hint: Hint,
+        rest: u32,
     },
+    /// The frame's body is the next of those bytes.
+    More,
+}
+
+/// A call waits for room in a window, and for a gateway's memory, only behind others of its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Awaited,
+    /// Read-ahead and guesses.
+    Ahead,
+    Uploads,
 }
 
 impl Request {
@@ -135,6 +149,14 @@ impl Request {
             Request::Pack { pack, .. } => Some(pack.dir),
             Request::Part { read, .. } => Some(read.file),
             Request::Announce { .. } | Request::Space | Request::Probe | Request::Echo => None,
+        }
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Request::Part { read, .. } if !read.is_awaited => Lane::Ahead,
+            _ if self.is_upload() => Lane::Uploads,
+            _ => Lane::Awaited,
         }
     }
 

@@ -57,14 +57,7 @@ impl File {
         let mut missing: Option<BlockId> = None;
         loop {
             let view = self.whole_view(range.clone(), missing.is_some()).await?;
-            let pieces = claim(
-                self.client.driver(),
-                self.id,
-                view.range.clone(),
-                &view.extents,
-                Intent::Read,
-            );
-            self.read_ahead(&view);
+            let pieces = self.claim_and_read_ahead(&view);
             let waits = pieces.iter().any(Piece::is_coming);
             let (driver, is_tiny) = (self.client.driver(), view.size <= TINY_FILE);
             if waits && is_tiny {
@@ -86,6 +79,16 @@ impl File {
                 Err(Fault::Missing(block)) => return Err(driver.lacks(self.id, block)),
             }
         }
+    }
+
+    /// Whether a gateway has just said that it has no bandwidth to spare.
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.client.driver().is_crowded()
+    }
+
+    /// Whether none has said so for some minutes.
+    pub fn has_bandwidth_to_spare(&self) -> bool {
+        self.client.driver().has_bandwidth_to_spare()
     }
 
     /// It may end before `range` does, and is empty only at the end of the file.

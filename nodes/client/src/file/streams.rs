@@ -3,18 +3,21 @@
 use baton_client_core::View;
 use baton_protocol::Source;
 
-use super::read::claim;
+use super::read::{Piece, claim};
 use crate::File;
-use crate::blocks::{Block, Intent};
+use crate::blocks::Block;
 
 impl File {
-    pub(super) fn read_ahead(&self, read: &View) {
+    pub(super) fn claim_and_read_ahead(&self, read: &View) -> Vec<Piece> {
         let driver = self.client.driver();
-        let ahead = self.readahead.lock().ahead_of(read.range.clone(), &driver.blocks.streams);
-        if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
+        let (intent, ahead) =
+            self.readahead.lock().plan(read.range.clone(), &driver.blocks.streams);
+        let pieces = claim(driver, self.id, read.range.clone(), &read.extents, intent);
+        if let Some((ahead, intent)) = ahead
+            && ahead.start < ahead.end.min(read.size)
             && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
         {
-            claim(driver, self.id, view.range, view.extents, Intent::ReadAhead);
+            claim(driver, self.id, view.range, view.extents, intent);
         }
         // Such a file would push all else out of the cache, and then its own start. Its memory is used again instead.
         if read.size > driver.blocks.capacity() as u64
@@ -29,5 +32,6 @@ impl File {
                 }
             }
         }
+        pieces
     }
 }

@@ -7,7 +7,7 @@ use baton_protocol::{Extent, Layout};
 use bytes::Bytes;
 
 use super::{PastNode, SnapshotTree, Version};
-use crate::blocks::{Fault, Intent};
+use crate::blocks::Fault;
 use crate::file::read::{LAYOUT_SPAN, claim, gather};
 use crate::{Error, Excerpt, Result};
 
@@ -28,23 +28,13 @@ impl SnapshotTree {
                     self.layout(file.version, start, LAYOUT_SPAN, missing.is_some()).await?;
                 let part = start..range.end.min(layout.covers.end);
                 start = part.end;
-                pieces.extend(claim(
-                    driver,
-                    file.id(),
-                    part.clone(),
-                    within(&layout, part.clone()),
-                    Intent::Read,
-                ));
-                let ahead = file.readahead.lock().ahead_of(part, &driver.blocks.streams);
-                if let Some(ahead) = ahead {
-                    claim(
-                        driver,
-                        file.id(),
-                        ahead.clone(),
-                        within(&layout, ahead),
-                        Intent::ReadAhead,
-                    );
-                }
+                let claim = |(part, intent): (Range<u64>, _)| {
+                    claim(driver, file.id(), part.clone(), within(&layout, part), intent)
+                };
+                let (intent, ahead) =
+                    file.readahead.lock().plan(part.clone(), &driver.blocks.streams);
+                pieces.extend(claim((part, intent)));
+                ahead.map(claim);
             }
             match gather(driver, pieces).await {
                 Ok(pieces) => return Ok(pieces),

@@ -1,5 +1,7 @@
 //! A real gateway and real links, in front of a store that takes uploads only when it is told to.
 
+mod order;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +26,7 @@ const MIB: usize = 1 << 20;
 const BUFFERS: u64 = 16 << 20;
 const HANG: Duration = Duration::from_secs(60);
 
-/// It keeps no blocks.
+/// It keeps no blocks, but has those of [`order::stored`].
 struct BusyStore {
     turns: Semaphore,
     /// The session of each put, in the order of their arrival.
@@ -34,7 +36,7 @@ struct BusyStore {
 #[async_trait]
 impl Store for BusyStore {
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        let StoreOp::Put { key, .. } = op else { return Ok(StoreReply::Missing) };
+        let StoreOp::Put { key, .. } = op else { return Ok(order::stored(op, &self.turns).await) };
         self.puts.lock().push(BlockId::from_key(&key).unwrap().1.session);
         self.turns.acquire().await.unwrap().forget();
         Ok(StoreReply::Written(Version(String::new())))
