@@ -64,6 +64,8 @@ const FAILURES_MAX: usize = 2;
 /// The fault may still be theirs. So after one failure a trip takes the route that has gone longest
 /// without any, and retries come to every route in turn. A failure counts for this long.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
+/// Read-ahead may wait on its link behind so many bytes, before it blames its route for being overtaken.
+const AHEAD_QUEUE: f64 = 128e6;
 const SMALL_UPLOAD: usize = 1 << 20;
 /// Each request earns one credit, and a hedge costs this many.
 const HEDGE_COST: u32 = 10;
@@ -91,8 +93,10 @@ pub enum Tier {
 /// so a request that is overtaken by a lighter one has no reason to blame its route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weight {
-    /// Anything but an upload.
+    /// Anything but these.
     Light,
+    /// Read-ahead or a guess. Other reads pass it on the link.
+    Ahead,
     SmallUpload,
     LargeUpload,
 }
@@ -151,7 +155,7 @@ struct Route {
     heard: Tick,
     /// For each [`Weight`], when the youngest request that it has answered, of those that are at
     /// least so heavy, was sent.
-    answered_up_to: [Tick; 3],
+    answered_up_to: [Tick; 4],
     /// If it is being avoided, when it may next be probed.
     avoided: Option<Tick>,
     /// When it was last found silent or out of reach.
@@ -397,7 +401,7 @@ impl Router {
         };
         // A route that has lost one of the store's daemons answers some requests and not others.
         let is_overtaken =
-            route.is_some_and(|it| it.answered_up_to[trip.weight as usize] > sent + store_patience);
+            route.is_some_and(|it| it.has_overtaken(trip.weight, sent, store_patience));
         let heard = route.map_or(sent, |route| route.heard.max(sent));
         let since = if is_overtaken { sent } else { heard };
         if now - since < patience / 2 {
@@ -490,6 +494,17 @@ impl Router {
 }
 
 impl Route {
+    /// Whether it has answered a request that was sent so much later than this one that something is amiss.
+    fn has_overtaken(&self, weight: Weight, sent: Tick, patience: Duration) -> bool {
+        if weight != Weight::Ahead {
+            return self.answered_up_to[weight as usize] > sent + patience;
+        }
+        let rate = self.gauges[Direction::Down as usize].rate();
+        let queue =
+            rate.map_or(Duration::ZERO, |it| Duration::from_secs_f64(AHEAD_QUEUE / it.max(1e6)));
+        self.has_overtaken(Weight::Light, sent, patience.max(queue))
+    }
+
     fn failure(&self, now: Tick) -> Option<Tick> {
         self.failed.filter(|at| now - *at < FAILURE_MEMORY)
     }
@@ -594,6 +609,22 @@ mod tests {
         };
         let overtakers = [Weight::Light, Weight::SmallUpload, Weight::LargeUpload];
         assert_eq!(overtakers.map(is_hedged), [false, false, true]);
+    }
+
+    #[test]
+    fn read_ahead_is_overtaken_only_once_its_link_has_had_time_to_carry_it() {
+        let (id, mut router) = (RouteId::of("gateway"), Router::new(Leases::default()));
+        router.set_routes([(id, Tier::Gateway)]);
+        router.carried(Tick(1), id, Direction::Down, 640_000, Duration::from_millis(10));
+        let mut answer_at = |seconds| {
+            let (now, mut tile) =
+                (Tick(1) + RECOVERY_GAP * seconds, router.begin("data/a", Weight::Light));
+            assert_eq!(router.next(now, &mut tile), Step::Send(id));
+            router.ended(now, &mut tile, id, Ending::Answered);
+            [Weight::Light, Weight::Ahead]
+                .map(|it| router.routes[&id].has_overtaken(it, Tick(1), RECOVERY_GAP / 2))
+        };
+        assert_eq!([answer_at(1), answer_at(3)], [[true, false], [true, true]]);
     }
 
     #[test]

@@ -79,7 +79,7 @@ impl RealRoutes {
     pub async fn execute(self: Arc<Self>, op: StoreOp, fresh: bool) -> StoreResult {
         let attempt = |route, width| self.attempt(route, &op, (fresh, width != NO_DETOUR));
         if matches!(op, StoreOp::GetRange { .. }) && !fresh {
-            return self.travel_round_heat(op.key(), attempt).await;
+            return self.travel_round_heat(op.key(), Weight::Light, attempt).await;
         }
         let reply = self.travel(op.key(), Weight::Light, |it| attempt(it, NO_DETOUR)).await?;
         Ok(reply.expect(NO_WAY_ROUND))
@@ -87,20 +87,22 @@ impl RealRoutes {
 
     pub async fn read_part(self: Arc<Self>, read: PartRead) -> Result<Option<Proven>, StoreError> {
         let attempt = |route, width| self.attempt_part(route, read, width);
-        self.travel_round_heat(&read.block.key(read.file), attempt).await
+        let weight = if read.is_awaited { Weight::Light } else { Weight::Ahead };
+        self.travel_round_heat(&read.block.key(read.file), weight, attempt).await
     }
 
     /// An attempt is told the width of its request, and gives `None` if the block is too hot for that.
     async fn travel_round_heat<T, F: Future<Output = Result<Option<T>, Failure>>>(
         self: &Arc<Self>,
         key: &str,
+        weight: Weight,
         attempt: impl Fn(RouteId, u8) -> F,
     ) -> Result<T, StoreError> {
-        let (trip, width) = self.steered(key, Weight::Light, false);
+        let (trip, width) = self.steered(key, weight, false);
         if let Some(reply) = self.follow(trip, |route| attempt(route, width)).await? {
             return Ok(reply);
         }
-        let (trip, width) = self.steered(key, Weight::Light, true);
+        let (trip, width) = self.steered(key, weight, true);
         Ok(self.follow(trip, |route| attempt(route, width)).await?.expect(NO_WAY_ROUND))
     }
 
