@@ -102,10 +102,9 @@ mod tests {
         let block = BlockId { session: SessionId(1), token: Token(1), number };
         let (file, sent) = (Id::ROOT.file(Ino(file)), Span::default());
         let read = PartRead { file, block, block_len: 0, needed: sent, wanted: sent, is_awaited };
-        let request =
-            Request::Part { read, round_trip: Default::default(), may_go_elsewhere: false };
+        let request = Request::Part { read, round_trip: Default::default(), width: u8::MAX };
         let body = vec![Bytes::from(vec![0; FRAME_MAX * frames / 3]); 3];
-        let reply = Reply::Part { sent, wants_echo: false, rest: 0 };
+        let reply = Reply::Part { sent, wants_echo: false, hint: Default::default(), rest: 0 };
         outbox.push(&request, Parcel { number, reply, body, room: Some(()) });
     }
 

@@ -33,7 +33,7 @@ fn read(file: u64, session: SessionId, number: u64, len: u32) -> Request {
     let (file, block) = (Id::ROOT.file(Ino(file)), BlockId { session, token: Token(1), number });
     let (span, is_awaited) = (Span { start: 0, end: len }, len == STRIPE);
     let read = PartRead { file, block, block_len: BLOCK, needed: span, wanted: span, is_awaited };
-    Request::Part { read, round_trip: Duration::ZERO, may_go_elsewhere: false }
+    Request::Part { read, round_trip: Duration::ZERO, width: u8::MAX }
 }
 
 async fn check(link: &BlockLink, request: Request) {
@@ -97,7 +97,12 @@ async fn a_second_stream_takes_turns_with_one_that_has_filled_the_window() {
 
 #[tokio::test]
 async fn frames_that_fit_no_answer_break_the_link() {
-    let part = |rest| Reply::Part { sent: Span::default(), wants_echo: false, rest };
+    let part = |rest| Reply::Part {
+        sent: Span::default(),
+        wants_echo: false,
+        hint: Default::default(),
+        rest,
+    };
     let lies = [
         vec![(1, Reply::More, 10)],
         vec![(1, part(u32::MAX), 10)],
