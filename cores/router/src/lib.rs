@@ -461,8 +461,9 @@ impl Router {
         (id, sent): (RouteId, Tick),
     ) -> Option<RouteId> {
         let thin = self.routes.get(&id)?.thin.filter(|_| !self.is_crowded(now))?;
-        let is_held_up =
-            sent <= thin.found && (thin.direction == Direction::Up || trip.weight == Weight::Light);
+        let is_held_up = sent <= thin.found
+            && (thin.direction == Direction::Up
+                || matches!(trip.weight, Weight::Light | Weight::Ahead));
         if !is_held_up || self.credits < HEDGE_COST || trip.attempts.len() == ATTEMPTS_MAX {
             return None;
         }
