@@ -62,3 +62,38 @@ def faults_in_order_go_page_by_page(c):
 def read_after_a_declined_guess_goes_page_by_page(c):
     fd = lambda: os.open(c.b + "/cache", os.O_RDONLY)
     return goes_page_by_page(c, lambda _: lambda at, size, fd=fd(): os.pread(fd, size, at))
+
+
+@case("--gateways", "1", bug="H1743")
+def call_that_the_kernel_does_not_announce_fails_for_a_declined_guess(c):
+    data = after_a_crowd(c)[:6 * MIB + 5]
+
+    def populated(fd):
+        return mmap.mmap(fd, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)[:]
+
+    def sent(fd):
+        with open(os.memfd_create("copy"), "rb") as copy:
+            assert os.sendfile(copy.fileno(), fd, 0, len(data)) == len(data)
+            return os.pread(copy.fileno(), 2 * len(data), 0)
+
+    def written_from_a_mapping(fd):
+        with open(os.memfd_create("copy"), "rb") as copy:
+            assert os.write(copy.fileno(), mmap.mmap(fd, 0, prot=mmap.PROT_READ)) == len(data)
+            return os.pread(copy.fileno(), 2 * len(data), 0)
+
+    def advised(fd):
+        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_WILLNEED)
+        return os.read(fd, 2 * len(data))
+
+    def changed_meanwhile(fd):
+        pages, other = mmap.mmap(fd, 0, prot=mmap.PROT_READ), os.open(c.a + "/changed_meanwhile", os.O_WRONLY)
+        assert pages[0] == data[0]
+        for byte in (data[MIB] ^ 1, data[MIB]):
+            os.pwrite(other, bytes([byte]), MIB), os.fsync(other)
+            assert pages[MIB] == byte
+        return pages[:]
+
+    for read in (populated, sent, written_from_a_mapping, advised, changed_meanwhile):
+        put(f"{c.a}/{read.__name__}", data)
+        if read(os.open(f"{c.b}/{read.__name__}", os.O_RDONLY)) != data:
+            return f"{read.__name__} has other bytes"
