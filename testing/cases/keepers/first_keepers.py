@@ -4,7 +4,7 @@ from harness import case, get, put
 from helpers.commands import begin, command, end_of, must
 from helpers.keepers import kill, start_keeper
 from helpers.lab import PATIENCE, ask, at_home, start, wait_for
-from helpers.stores import ALONE, address, mount
+from helpers.stores import ALONE, address, index_of, mount
 
 PROMISE = "N108"
 
@@ -49,6 +49,29 @@ def file_system_without_keepers_on_purpose_admits_clients(c):
     if not (path := mount(c, "node", serve_by_hand(c, "--without-keepers")["a"])):
         return "it admits no mount"
     put(path + "/frame", b"pixels")
+
+
+@case(*ALONE, "--keepers", "0", bug="L4605", promise="B16")
+def first_keepers_are_added_only_once_the_logs_use_them(c):
+    serve_by_hand(c, "--without-keepers", names="ab")
+    words = must(c, "keepers", "add", c.dir, *[start_keeper(c, name, 7440 + it) for it, name in enumerate("xyz")])
+    assert "Added" in words, words
+    if behind := [shard for shard in (0, 1) if not index_of(c.dir + "/store", shard)]:
+        return f"the logs of shards {behind} are still objects, after: {words}"
+
+
+@case(*ALONE, "--keepers", "0", bug="L4605", promise="B16")
+def client_that_comes_before_the_add_has_returned_is_served_through_keepers(c):
+    at, store = serve_by_hand(c)["a"], c.dir + "/store"
+    os.mkdir(tree := c.dir + "/tree"), put(tree + "/frame", b"pixels")
+    superblock, keepers = get(store + "/superblock+"), [start_keeper(c, name, 7440 + it) for it, name in enumerate("xyz")]
+    add = begin(c, "keepers", "add", c.dir, *keepers)
+    assert wait_for(lambda: get(store + "/superblock+") != superblock, PATIENCE), "the level is not raised"
+    must(c, "import", tree, "/tree", "--cluster", at)
+    has_keepers = index_of(store)
+    assert end_of(add)[0] == 0
+    if not has_keepers:
+        return "an import has been answered by a log without keepers"
 
 
 @case("--mounts", "0", small="100m", bug="L4344")

@@ -87,12 +87,9 @@ def repair_needs_no_block_of_a_file_that_is_gone(c):
         return f"the repair says: {words}"
 
 
-@case("--servers", "1", "--mounts", "0", "--keepers", "0", bug="L4605", promise="B16", fails="sometimes")
+@case("--servers", "1", "--mounts", "0", "--keepers", "0", bug="L4605", promise="B16")
 def first_client_is_served_only_once_the_log_has_keepers(c):
-    """A file is synced just after the first `keepers add`. Then the server's machine dies with its notes, and the store goes back.
-
-    It passes if the server reads the roster in between, which it does every 5 s.
-    """
+    """A file is synced just after the first `keepers add`. Then the server's machine dies with its notes, and the store goes back."""
     store, at = c.dir + "/store", address()
 
     def serve():

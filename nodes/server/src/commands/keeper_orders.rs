@@ -1,6 +1,6 @@
 //! What `baton keepers` does. It goes to the store and to the keepers themselves, so it works while no server does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -9,6 +9,7 @@ use baton_keeper::{FromKeeper, Index, KeeperName, ToKeeper};
 use baton_net::keepers::{self, Keeper, KeeperReport, KeeperStatus};
 use baton_net::security::Credential;
 use baton_net::{AdminClient, Cluster, Dialer, clock};
+use baton_protocol::codec::encode;
 use baton_protocol::{Level, ShardId};
 use tokio::time::{sleep, timeout};
 
@@ -143,14 +144,22 @@ impl KeeperOrders {
             !index.keepers.is_empty()
                 && named.iter().any(|it| !index.keepers.contains(&it.name.as_str().into()))
         };
-        // A running log swaps its index at least twice in a read lease.
+        // A running log swaps its index, and writes the copy of its end, at least twice in a read lease.
         let still = self.file_system.superblock.leases.read + STARTING;
         let deadline = clock::tick() + LEAVING.max(2 * still);
-        let (mut before, mut changed) = (Vec::new(), clock::tick());
+        let (mut before, mut changed) = (BTreeMap::new(), clock::tick());
         loop {
-            let behind = self.indexes().await?.into_iter().filter(|(_, index)| lacks(index));
-            let behind = Vec::from_iter(behind.map(|(shard, index)| (shard, index.stamp)));
-            let shards = Vec::from_iter(behind.iter().map(|(shard, _)| *shard));
+            let indexes = BTreeMap::from_iter(self.indexes().await?);
+            // With what changes for as long as the shard runs.
+            let mut behind = BTreeMap::new();
+            for shard in self.roster().await?.shards() {
+                let pulse = match indexes.get(&shard) {
+                    Some(index) => lacks(index).then(|| encode(&index.stamp).into()),
+                    None => logs::end_copy(&*self.file_system.store, shard).await?,
+                };
+                behind.extend(pulse.map(|it| (shard, it)));
+            }
+            let shards = Vec::from_iter(behind.keys().copied());
             if behind != before {
                 (before, changed) = (behind, clock::tick());
             }

@@ -66,7 +66,7 @@ pub async fn do_most_answer(node: &Node) -> bool {
 
 async fn watch_logs(hosting: Arc<Hosting>) {
     let (problems, mut waited) = (&hosting.node.problems, BTreeMap::new());
-    while !hosting.node.level().has_keepers() {
+    while !hosting.node.level_for_shards().has_keepers() {
         sleep(SURVEY_GAP).await;
     }
     problems.clear(Kind::NoKeepers, FILE_SYSTEM);

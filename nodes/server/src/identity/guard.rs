@@ -35,8 +35,8 @@ pub struct Guarded {
     times: Mutex<Times>,
     /// Why the store is no longer this process's to use.
     farewell: SetOnce<String>,
-    /// As the last look found it.
-    superblock: Mutex<Option<Superblock>>,
+    /// The highest that a look has found. Looks can overtake each other.
+    level: Mutex<Level>,
     is_authority_refused: AtomicBool,
 }
 
@@ -59,10 +59,9 @@ impl Guarded {
     pub fn new(store: Arc<dyn Store>, id: u64) -> Arc<Guarded> {
         let now = clock::tick();
         let times = Times { awake: now, confirmed: [Tick(0); 2], doubted: [now; 2] };
-        let (times, farewell, superblock) = (Mutex::new(times), SetOnce::new(), Mutex::default());
+        let (times, farewell, level) = (Mutex::new(times), SetOnce::new(), Mutex::default());
         let is_authority_refused = false.into();
-        let guarded =
-            Arc::new(Guarded { store, id, times, farewell, superblock, is_authority_refused });
+        let guarded = Arc::new(Guarded { store, id, times, farewell, level, is_authority_refused });
         tokio::spawn(watch(Arc::downgrade(&guarded)));
         guarded
     }
@@ -74,7 +73,12 @@ impl Guarded {
 
     /// The cluster's level, as it was about a second ago.
     pub fn level(&self) -> Level {
-        self.superblock.lock().as_ref().map(|it| it.level).unwrap_or_default()
+        *self.level.lock()
+    }
+
+    /// Brings [`Guarded::level`] up to date.
+    pub async fn read_level(&self) -> Result<(), StoreError> {
+        self.look(Half::Metadata).await
     }
 
     fn unless_newer(&self, key: &str, reply: StoreReply) -> StoreResult {
@@ -109,11 +113,11 @@ impl Guarded {
         let id = match (self.unless_newer(key, reply)?, half) {
             (StoreReply::Found { body, .. }, Half::Metadata) => {
                 let found = Superblock::open(key, &body).ok();
-                let id = found.as_ref().map(|it| it.id);
-                if id == Some(self.id) {
-                    *self.superblock.lock() = found;
+                if let Some(ours) = found.as_ref().filter(|it| it.id == self.id) {
+                    let level = &mut *self.level.lock();
+                    *level = ours.level.max(*level);
                 }
-                id
+                found.map(|it| it.id)
             }
             (StoreReply::Found { body, .. }, Half::Data) => {
                 unseal(key, &body).ok().map(|it: Owner| it.id)

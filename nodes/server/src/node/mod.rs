@@ -17,7 +17,7 @@ use baton_store::Store;
 
 use crate::identity::Guarded;
 use crate::stored::Roster;
-use crate::stored::need_of_keepers::lacks_needed_keepers;
+use crate::stored::need_of_keepers::is_need_of_keepers_noted;
 
 /// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
 pub const FIRST_SHARD: ShardId = ShardId(0);
@@ -70,11 +70,25 @@ impl Node {
         self.first_level.max(self.guarded.level())
     }
 
+    /// A running shard does not go over to keepers before this server has read who they are.
+    pub fn level_for_shards(&self) -> Level {
+        let knows_keepers =
+            self.first_level.has_keepers() || !self.roster.borrow().keepers.is_empty();
+        if knows_keepers { self.level() } else { self.level().without_keepers() }
+    }
+
     /// Whether it admits no client. It asks the store, since a client may call the moment that keepers have been added.
     pub async fn awaits_first_keepers(&self) -> anyhow::Result<bool> {
-        Ok(self.has_awaited_keepers
-            && !self.level().has_keepers()
-            && lacks_needed_keepers(&*self.store).await?)
+        let lacks_keepers = || !self.level_for_shards().has_keepers();
+        if !self.has_awaited_keepers || !lacks_keepers() {
+            return Ok(false);
+        }
+        // Keepers enter the roster before the level does the superblock.
+        self.guarded.read_level().await?;
+        if self.level().has_keepers() {
+            self.adopt_roster(Roster::read(&*self.store).await?);
+        }
+        Ok(lacks_keepers() && is_need_of_keepers_noted(&*self.store).await?)
     }
 
     /// The name of the server that runs `shard`.

@@ -2,8 +2,9 @@
 
 use baton_keeper::Index;
 use baton_protocol::ShardId;
-use baton_shard::Claim;
+use baton_shard::{Claim, log_end_copy_key};
 use baton_store::{Store, StoreOp, StoreReply};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::stored;
@@ -31,6 +32,14 @@ pub async fn indexes(
     };
     let found = stream::iter(shards).map(read).buffered(AT_ONCE);
     Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+/// The note of how far the log has come, as it is stored. A shard that has never run has none.
+pub async fn end_copy(store: &dyn Store, shard: ShardId) -> anyhow::Result<Option<Bytes>> {
+    Ok(match stored::execute(store, StoreOp::Get { key: log_end_copy_key(shard) }).await? {
+        StoreReply::Found { body, .. } => Some(body),
+        _ => None,
+    })
 }
 
 /// A claim is read after its index, so a segment that a successor has opened is never taken for its predecessor's.
