@@ -159,7 +159,7 @@ def both_homes_have_the_same_subdirectories(c):
     return judge_theft(top, "hers/scenes/terms", command(c, "restore", url, "/show", "--replace"))
 
 
-@case(*ONE, bug="W4626", fails="always")
+@case(*ONE, bug="W4626")
 def copy_from_a_snapshot_stays_a_link_of_its_source(c):
     top = volume(c, "show", 0o755)
     put(folder(top + "/v1", 0o755) + "/cache", b"published")
@@ -170,7 +170,7 @@ def copy_from_a_snapshot_stays_a_link_of_its_source(c):
         return f"a write to the copy has overwritten v1/cache, after {outcome}"
 
 
-@case(*ONE, bug="W4626", fails="always")
+@case(*ONE, bug="W4626")
 def copy_stays_a_link_of_another_file_of_its_source(c):
     """After the `cp -al`, `cp -p --backup` has given the source's file a new inode, and kept the old one."""
     top = volume(c, "show", 0o755)
@@ -181,6 +181,43 @@ def copy_stays_a_link_of_another_file_of_its_source(c):
     put(top + "/v2/cache", b"work")
     if outcome[0] == 0 and (hit := [it for it in os.listdir(top + "/v1") if get(f"{top}/v1/{it}") != b"published"]):
         return f"a write to the copy has overwritten {hit} of the source, after {outcome}"
+
+
+@case(*ONE, bug="W4626")
+def no_kind_of_copy_stays_a_link_of_its_source(c):
+    """Each command runs twice, and must keep its own copies the second time, hard links among them."""
+    top = volume(c, "show", 0o755)
+    put(folder(folder(top + "/v1", 0o755) + "/sim", 0o755) + "/cache", b"published"), os.link(top + "/v1/sim/cache", top + "/v1/twin")
+    url, files = backup(c), ("sim/cache", "twin")
+    must(c, "snapshot", "create", "show@final")
+    copies = {
+        "restored": ("restore", url, "/show/restored", "--only", "v1"),
+        "cloned": ("clone", "show@final/v1", "/show/cloned"),
+        "imported": ("import", top + "/v1", "/show/imported"),
+        "lone": ("restore", url, "/show/lone/twin", "--only", "v1/twin"),
+    }
+    for name, args in copies.items():
+        subprocess.check_call(["cp", "-al", top + "/v1", f"{top}/{name}"])
+        if name == "imported":
+            for it in files:
+                os.rename(f"{top}/v1/{it}", f"{top}/v1/{it}.old"), shutil.copy2(f"{top}/v1/{it}.old", f"{top}/v1/{it}")
+        if (outcome := command(c, *args))[0] == 0 or "hard link of the source" not in outcome[1]:
+            return f"without --replace, {args} gives {outcome}"
+        must(c, *args, "--replace"), must(c, *args), put(f"{top}/{name}/twin", b"work")
+        if hit := [it for it in glob.glob(top + "/v1/twin*") if get(it) != b"published"]:
+            return f"a write to the copy has overwritten {hit}, after {args}"
+
+
+@case(*ONE, bug="W4626")
+def tree_that_is_put_back_in_its_place_keeps_its_hard_links(c):
+    top = volume(c, "show", 0o755)
+    put(folder(top + "/v1", 0o755) + "/cache", b"published"), subprocess.check_call(["cp", "-al", top + "/v1", top + "/v2"])
+    url = backup(c)
+    must(c, "snapshot", "create", "show@final")
+    for args in ("restore", url, "/show"), ("restore", url, "/show/v1/cache", "--only", "v1/cache"), ("clone", "show@final/v1", "/show/v1"):
+        must(c, *args), must(c, *args, "--replace")
+        if not os.path.samefile(top + "/v1/cache", top + "/v2/cache"):
+            return f"{args} has parted the two names"
 
 
 @case(*ONE, bug="W4627", promise="N105")

@@ -67,6 +67,11 @@ impl PastNode {
         self.version.0
     }
 
+    /// The number that it had outside the snapshot, unless it is a volume's top.
+    pub fn live_ino(&self) -> Ino {
+        Ino(self.attr.ino.0.wrapping_sub(self.shift.0) & !(!0 << PREFIX_SHIFT))
+    }
+
     fn is_the_list(&self) -> bool {
         self.version.1 == Era::default()
     }

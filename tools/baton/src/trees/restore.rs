@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_mirror::{Head, Image, Kept, Shortfall, Stretch, Vault, Verified};
-use baton_protocol::{Id, Name, NameHash, WINDOW};
+use baton_protocol::{Entry, Id, Name, NameHash, WINDOW};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::runtime::Handle;
 
-use super::import::source::{Attrs, Data, Directory, Item, Listing, Version};
+use super::import::source::{Attrs, Data, Directory, Item, Lineage, Listing, Version};
 use super::import::{self, Copying, Source, lone};
 use crate::mirror::{Address, verdict};
 use crate::object::check_the_ending;
@@ -97,7 +97,8 @@ pub async fn run(args: Args) -> Result<()> {
                     snapshot::note(snapshot.taken.unflushed)
                 );
             }
-            let folder = |id| Arc::new(Folder { image, runtime: Handle::current(), id });
+            let (runtime, file_system) = (Handle::current(), head.source.file_system);
+            let folder = |id| Arc::new(Folder { image, runtime, id, file_system });
             let path = shown.join(only.strip_prefix("/").unwrap_or(&only));
             let source = match named.filter(|_| !id.is_directory()) {
                 Some((dir, name)) => lone::source(&place, folder(dir), name, &path),
@@ -214,6 +215,8 @@ struct Folder {
     image: Image,
     runtime: Handle,
     id: Id,
+    /// The one that was mirrored.
+    file_system: u64,
 }
 
 impl Folder {
@@ -237,7 +240,7 @@ impl Directory for Folder {
     }
 
     fn list(&self) -> Result<Listing> {
-        let (Folder { image, runtime, id }, mut after) = (self.clone(), Some(NameHash(0)));
+        let (Folder { image, runtime, id, .. }, mut after) = (self.clone(), Some(NameHash(0)));
         let pages = std::iter::from_fn(move || {
             Some(match runtime.block_on(image.names(id, after.take()?, LISTED_AT_ONCE)) {
                 Ok(mut page) => {
@@ -267,6 +270,10 @@ impl Directory for Folder {
             part.context("it has bytes beyond its size")?.copy_from_slice(&it.bytes);
         }
         Ok(data)
+    }
+
+    fn lineage(&self, file_system: u64, _: Entry) -> Result<Lineage> {
+        Ok(if file_system == self.file_system { Lineage::Past(self.id) } else { Lineage::Foreign })
     }
 
     fn descriptor(&self) -> Option<&OwnedFd> {

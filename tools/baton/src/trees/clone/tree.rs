@@ -10,7 +10,7 @@ use baton_client::{
 };
 use baton_protocol::bulk::{Found, NAMES_MAX, Scanned};
 use baton_protocol::snapshot::DIRECTORY;
-use baton_protocol::{Entry, Extent, Id, Name, NameHash, Source, WINDOW};
+use baton_protocol::{Entry, Extent, Id, Inode, Name, NameHash, Source, WINDOW};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 
 use crate::mounts::this_machine;
 use crate::trees::import::source::{
-    Attrs, CHANGED, Data, Directory, Item, Listing, REPLACED, Version,
+    Attrs, CHANGED, Data, Directory, Item, Lineage, Listing, REPLACED, Version,
 };
 use crate::trees::place::Place;
 
@@ -95,7 +95,7 @@ impl Tree {
         Ok(match node {
             Node::Live(id) => self.client.stat(*id).await?.value,
             Node::Scanned(it) => it.inode.clone().context("it has no inode")?.into(),
-            Node::Past(it) => it.attr.clone(),
+            Node::Past(it) => Inode { ino: it.live_ino(), ..Inode::clone(&it.attr) }.into(),
         })
     }
 
@@ -242,6 +242,10 @@ impl Directory for Folder {
 
     fn is_the_very_file(&self, file: &Item, _: u64, entry: Entry) -> Result<bool> {
         Ok(self.live_id().is_some() && file.attrs.version.ino == entry.ino.0)
+    }
+
+    fn lineage(&self, _: u64, _: Entry) -> Result<Lineage> {
+        Ok(if let Node::Past(it) = &self.node { Lineage::Past(it.id()) } else { Lineage::Live })
     }
 
     fn descriptor(&self) -> Option<&OwnedFd> {

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::acl::{self, Acl};
 use baton_protocol::{
-    Entry, Kind, NEW_XATTRS_MAX, Name, NewInode, Timestamp, WINDOW, XATTR_BYTES_MAX,
+    Entry, Id, Ino, Kind, NEW_XATTRS_MAX, Name, NewInode, Timestamp, WINDOW, XATTR_BYTES_MAX,
 };
 use bytes::Bytes;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::Errno;
 
-use super::source::{Attrs, CHANGED, Data, Directory, Item, Listing, REPLACED, Touched, Version};
+use super::source::{
+    Attrs, CHANGED, Data, Directory, Item, Lineage, Listing, REPLACED, Touched, Version,
+};
 use crate::landing;
 use crate::trees::place::inside;
 
@@ -121,6 +123,16 @@ impl Directory for OwnedFd {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = fs::openat(self, file.name.as_bytes(), flags, Mode::empty())?;
         Ok(landing::identity_of(&file)?.is_some_and(|it| it.is(file_system, entry)))
+    }
+
+    fn lineage(&self, file_system: u64, copy: Entry) -> Result<Lineage> {
+        let ino = Ino(fs::fstat(self)?.st_ino);
+        // No hard link leaves its volume.
+        let ours = Entry { id: copy.id.volume().unwrap_or(Id::ROOT), ino, ..copy };
+        Ok(match landing::identity_of(self)?.is_some_and(|it| it.is(file_system, ours)) {
+            true => Lineage::Live,
+            false => Lineage::Foreign,
+        })
     }
 
     fn descriptor(&self) -> Option<&OwnedFd> {

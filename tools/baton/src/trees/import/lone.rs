@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::{Kind, Name};
+use baton_protocol::{Entry, Kind, Name};
 
 use super::Source;
-use super::source::{Attrs, Data, Directory, Item, Listing};
+use super::source::{Attrs, Data, Directory, Item, Lineage, Listing};
 use crate::trees::place::Place;
 
 struct Lone {
@@ -66,6 +66,14 @@ impl Directory for Lone {
 
     fn read_small(&self, file: &Item) -> Result<Vec<u8>> {
         self.dir.read_small(&self.original(file))
+    }
+
+    fn lineage(&self, file_system: u64, copy: Entry) -> Result<Lineage> {
+        Ok(match self.dir.lineage(file_system, copy)? {
+            // Under another name it is not in its own place.
+            Lineage::Past(_) if self.name != self.shown_as => Lineage::Live,
+            lineage => lineage,
+        })
     }
 
     fn descriptor(&self) -> Option<&OwnedFd> {

@@ -8,6 +8,7 @@ use baton_protocol::{Entry, Error as Refusal, Kind, Name};
 use super::{Dir, Import};
 use crate::trees::faults::stops_everything;
 use crate::trees::import::large::{Copier, Original};
+use crate::trees::import::originals::Originals;
 use crate::trees::import::source::{Item, blocking};
 use crate::trees::import::staging::{Destination, spare_name};
 use crate::trees::place::remove_exactly;
@@ -19,12 +20,18 @@ const ITSELF: &str =
 const SEPARATE: &str =
     "it is a hard link, and a separate file is there already; --replace replaces such files";
 
-async fn is_the_source(dir: &Dir, item: &Item, entry: Entry) -> Result<bool> {
-    let (source, item, file_system) = (dir.source.clone(), item.clone(), dir.origin.file_system);
-    blocking(move || source.is_the_very_file(&item, file_system, entry)).await
-}
-
 impl Import {
+    /// Whether an old file is one of the source's own, and so no copy.
+    async fn is_of_the_source(&self, dir: &Dir, item: &Item, old: Entry) -> Result<bool> {
+        let (source, item, file_system) =
+            (dir.source.clone(), item.clone(), dir.origin.file_system);
+        let find =
+            || Originals::find(&self.jobs, self.top.source.clone(), file_system, self.top.copy);
+        // A foreign source is not walked, and can have a mount of ours in it.
+        Ok(blocking(move || source.is_the_very_file(&item, file_system, old)).await?
+            || self.originals.get_or_try_init(find).await?.has(old)?)
+    }
+
     /// `earlier` is the copy that another name of the file has got.
     pub(super) async fn place(
         &self,
@@ -45,7 +52,7 @@ impl Import {
             return Ok(entry);
         }
         let old = self.inode_of(&there).await?;
-        if old.nlink > 1 && is_the_source(dir, item, entry).await? {
+        if old.nlink > 1 && self.is_of_the_source(dir, item, entry).await? {
             ensure!(self.rules.replace, ITSELF);
             return self.copy(dir, item, earlier, Some(entry)).await;
         }
@@ -96,7 +103,9 @@ impl Import {
     async fn copy_elsewhere(&self, dir: &Dir, item: &Item) -> Result<Option<Entry>> {
         Ok(match self.take_turn_at_links().await?.likely_copies.get(&item.attrs.version)? {
             Some(copy)
-                if self.has_its_bytes(dir, item, copy).await? && self.claim(copy, item)? =>
+                if !self.is_of_the_source(dir, item, copy).await?
+                    && self.has_its_bytes(dir, item, copy).await?
+                    && self.claim(copy, item)? =>
             {
                 Some(copy)
             }
