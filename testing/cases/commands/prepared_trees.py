@@ -232,7 +232,7 @@ def events_behind_a_link_to_another_volume(c):
     assert status == 1 and "/lib/a/tree" in words, words
 
 
-@case(*ONE, bug="W4628", fails="sometimes")
+@case(*ONE, bug="W4628")
 def source_changes_through_a_mapping(c):
     """A simulation keeps a counter at both ends of its cache. They never differ by more than one."""
     volume(c, "show", 0o755)

@@ -2,6 +2,7 @@
 //!
 //! Nothing that is in a copy already is believed. It is kept as far as it equals the source.
 
+use std::num::Wrapping;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -12,8 +13,9 @@ use baton_protocol::{AttrChange, Id, Inode, Kind, WINDOW, XattrMode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::source::{Attrs, Data, Directory, Item, blocking};
+use super::source::{Attrs, Data, Directory, Item, Touched, blocking};
 
 /// The copy is synced and verified after this many pieces, of up to a window each.
 const STRETCH: usize = 256;
@@ -40,6 +42,17 @@ struct Piece {
     offset: u64,
     len: usize,
     hash: blake3::Hash,
+    sum: Sum,
+}
+
+/// Stands for some bytes and their places. Those of a file's pieces add up to the same, whichever zeros are holes.
+type Sum = Wrapping<u64>;
+
+fn sum_of(offset: u64, data: &[u8]) -> Sum {
+    const ZEROS: [u8; 512] = [0; _];
+    let sectors = data.chunks(ZEROS.len()).zip((offset..).step_by(ZEROS.len()));
+    let sectors = sectors.filter(|(it, _)| **it != ZEROS[..it.len()]);
+    sectors.map(|(it, offset)| Wrapping(xxh3_64_with_seed(it, offset))).sum()
 }
 
 /// Some stores answer for an object that they have lost a part of as if they refused.
@@ -67,9 +80,9 @@ impl Copier {
 
     /// Copies the data that it lacks.
     pub async fn fill(&self, original: Original<'_>, copy: &File) -> Result<()> {
-        let mut offset = 0;
+        let (mut offset, mut sum) = (0, Sum::default());
         if copy.attr().await?.value.size > 0 {
-            offset = self.equal_up_to(original, copy).await?;
+            (offset, sum) = self.equal_up_to(original, copy).await?;
             copy.setattr(AttrChange { size: Some(offset), ..AttrChange::default() }).await?;
         }
         let mut pieces = Vec::new();
@@ -81,13 +94,27 @@ impl Copier {
             copy.write(piece.offset, data).await?;
             drop(room);
             self.bytes.fetch_add(piece.len as u64, Relaxed);
-            offset = piece.offset + piece.len as u64;
+            (offset, sum) = (piece.offset + piece.len as u64, sum + piece.sum);
             pieces.push(piece);
             if pieces.len() == STRETCH {
                 self.verify(copy, std::mem::take(&mut pieces)).await?;
             }
         }
-        self.verify(copy, pieces).await
+        tokio::try_join!(self.verify(copy, pieces), self.read_again(original, sum)).map(drop)
+    }
+
+    /// If two readings agree, the file had those bytes at one moment, which is between them.
+    async fn read_again(&self, original: Original<'_>, first: Sum) -> Result<()> {
+        if !original.data.can_change_unnoticed() {
+            return Ok(());
+        }
+        let (mut offset, mut second) = (0, Sum::default());
+        let describe = |offset, data: Bytes| (offset + data.len() as u64, sum_of(offset, &data));
+        while let Some(((end, sum), _)) = self.next(original, offset, describe).await? {
+            (offset, second) = (end, second + sum);
+        }
+        ensure!(first == second, Touched);
+        Ok(())
     }
 
     /// Goes on for as long as the store can, and returns how far it has come.
@@ -121,16 +148,28 @@ impl Copier {
         original: Original<'_>,
         offset: u64,
     ) -> Result<Option<(Piece, Bytes, SemaphorePermit<'_>)>> {
+        let describe = |offset, data: Bytes| {
+            let (hash, sum) = (blake3::hash(&data), sum_of(offset, &data));
+            (Piece { offset, len: data.len(), hash, sum }, data)
+        };
+        let next = self.next(original, offset, describe).await?;
+        Ok(next.map(|((piece, data), room)| (piece, data, room)))
+    }
+
+    /// What `describe` makes of the first data from `offset` on, and of where that starts.
+    async fn next<T: Send + 'static>(
+        &self,
+        original: Original<'_>,
+        offset: u64,
+        describe: fn(u64, Bytes) -> T,
+    ) -> Result<Option<(T, SemaphorePermit<'_>)>> {
         if offset >= original.attrs.len() {
             return Ok(None);
         }
         let room = self.room(original.attrs.len() - offset).await?;
         let (source, version) = (original.data.clone(), original.attrs.version);
-        let describe = |(offset, data): (u64, Bytes)| {
-            (Piece { offset, len: data.len(), hash: blake3::hash(&data) }, data)
-        };
-        let read = blocking(move || Ok(source.next_data(offset, version)?.map(describe)));
-        Ok(read.await?.map(|(piece, data)| (piece, data, room)))
+        let read = move || Ok(source.next_data(offset, version)?.map(|it| describe(it.0, it.1)));
+        Ok(blocking(read).await?.map(|it| (it, room)))
     }
 
     async fn verify(&self, copy: &File, pieces: Vec<Piece>) -> Result<()> {
@@ -163,12 +202,12 @@ impl Copier {
     /// Compares every byte of two files of one size.
     pub async fn is_equal(&self, original: Original<'_>, copy: Id) -> Result<bool> {
         let copy = self.client.open(copy, Access::Read);
-        Ok(self.equal_up_to(original, &copy).await? == original.attrs.len())
+        Ok(self.equal_up_to(original, &copy).await?.0 == original.attrs.len())
     }
 
-    /// Where the first piece or hole begins that the copy has not.
-    async fn equal_up_to(&self, original: Original<'_>, copy: &File) -> Result<u64> {
-        let mut offset = 0;
+    /// Where the first piece or hole begins that the copy has not, and the sum of what comes before.
+    async fn equal_up_to(&self, original: Original<'_>, copy: &File) -> Result<(u64, Sum)> {
+        let (mut offset, mut sum) = (0, Sum::default());
         loop {
             let piece = self.next_piece(original, offset).await?.map(|(piece, ..)| piece);
             let hole_ends = piece.as_ref().map_or(original.attrs.len(), |it| it.offset);
@@ -178,15 +217,18 @@ impl Copier {
                     found => found?.min(hole_ends),
                 };
                 let len = WINDOW.min(hole_ends - offset) as usize;
-                let zeros = Piece { offset, len, hash: blake3::hash(&vec![0; len]) };
+                let zeros =
+                    Piece { offset, len, hash: blake3::hash(&vec![0; len]), sum: Sum::default() };
                 if !self.still_has(copy, &zeros).await? {
-                    return Ok(offset);
+                    return Ok((offset, sum));
                 }
                 offset += len as u64;
             }
             match piece {
-                Some(piece) if self.still_has(copy, &piece).await? => offset += piece.len as u64,
-                _ => return Ok(offset),
+                Some(piece) if self.still_has(copy, &piece).await? => {
+                    (offset, sum) = (offset + piece.len as u64, sum + piece.sum);
+                }
+                _ => return Ok((offset, sum)),
             }
         }
     }

@@ -110,10 +110,17 @@ impl Directory for OwnedFd {
     }
 
     fn read_small(&self, item: &Item) -> Result<Vec<u8>> {
-        let (file, mut data) = (File::from(open(self, item)?), vec![0; item.attrs.len() as usize]);
-        let read = file.read_exact_at(&mut data, 0);
+        let file = File::from(open(self, item)?);
+        let read = || {
+            let mut data = vec![0; item.attrs.len() as usize];
+            file.read_exact_at(&mut data, 0).map(|()| data)
+        };
+        let (first, second) = (read(), read());
         item.attrs.version.check(&file)?;
-        Ok(read.map(|()| data)?)
+        let data = first?;
+        // As `Data::can_change_unnoticed` explains.
+        ensure!(data == second?, Touched);
+        Ok(data)
     }
 
     fn is_the_very_file(&self, file: &Item, file_system: u64, entry: Entry) -> Result<bool> {
@@ -182,6 +189,10 @@ fn sized(call: impl Fn(&mut [u8]) -> Result<usize, Errno>) -> Result<Bytes, Errn
 }
 
 impl Data for File {
+    fn can_change_unnoticed(&self) -> bool {
+        true
+    }
+
     fn next_data(&self, offset: u64, version: Version) -> Result<Option<(u64, Bytes)>> {
         let start = match fs::seek(self, SeekFrom::Data(offset)) {
             Err(Errno::NXIO) => version.size,
