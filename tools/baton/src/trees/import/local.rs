@@ -85,8 +85,12 @@ impl Directory for OwnedFd {
 
     fn list(&self) -> Result<Listing> {
         let is_real = |it: &fs::DirEntry| !matches!(it.file_name().to_bytes(), b"." | b"..");
-        let entries =
-            fs::Dir::new(self.try_clone()?)?.filter(move |it| it.as_ref().map_or(true, is_real));
+        // Two listings must not share an offset. Only one is made of a directory that cannot be searched.
+        let dir = match fs::Dir::read_from(self) {
+            Err(Errno::ACCESS) => fs::Dir::new(self.try_clone()?),
+            dir => dir,
+        };
+        let entries = dir?.filter(move |it| it.as_ref().map_or(true, is_real));
         Ok(Box::new(entries.map(|it| Ok(Name::new(it?.file_name().to_bytes())?))))
     }
 
