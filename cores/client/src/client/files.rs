@@ -139,7 +139,8 @@ impl Core {
         self.files.is_sole_writer(&self.session, id)
     }
 
-    /// False if the file's shard has lately refused an `Op::Show`, as it does below level 14.
+    /// False if other clients could pass the file's kept writes by. The shard refuses an `Op::Show` below level 14,
+    /// and cannot log one while the store refuses its log.
     pub fn can_have_others_wait(&self, id: Id) -> bool {
         self.files.can_have_others_wait(&self.session, id)
     }

@@ -249,10 +249,7 @@ mod defences {
 #[test]
 fn random_runs_with_keepers_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let mut campaign = Campaign::of(0..110, threads, workload::run_with_keepers, |_, _| {});
-    if let Some(why) = campaign.failures.remove(&82) {
-        baton_known_bugs::allow_failure("W4698", "mtime went backward", || panic!("{why}"));
-    }
+    let campaign = Campaign::of(0..110, threads, workload::run_with_keepers, |_, _| {});
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
             "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --keepers --trace {seed}"

@@ -158,3 +158,36 @@ fn below_level_14_kept_writes_are_not_shown() {
         file.sync().await.unwrap();
     });
 }
+
+/// W4698. Nothing can have other clients wait, so they pass the writer once it is silent.
+#[test]
+fn kept_writes_are_not_shown_while_the_log_is_refused_too() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..40).await.unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        // Keepers go on taking records for a while.
+        sleep(READ_LEASE).await;
+        file.sync().await.unwrap_err();
+        assert_eq!(file.stat().await.err(), Some(baton_client::Error::StoreFull));
+        stage.cluster.kill_client(&writer);
+        _ = stage.cluster.client().stat(stage.file).await;
+        full.heal();
+    });
+}
+
+#[test]
+fn they_are_shown_again_once_the_log_is_taken() {
+    tell(async |stage| {
+        let (_writer, file) = stage.writer();
+        file.write(0..40).await.unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        sleep(READ_LEASE).await;
+        file.stat().await.unwrap_err();
+        full.heal();
+        let full = stage.cluster.fill_store(Room::OnlyForMetadata);
+        sleep(2 * READ_LEASE).await;
+        assert_eq!(file.stat().await.unwrap().size, 40);
+        full.heal();
+    });
+}
