@@ -1,6 +1,6 @@
 # P4601 to H4606: what an independent test of keepers found
 
-An independent test of keepers found six bugs in commit 138d6ad2, through real processes. Each showed in three runs of three, and not once its trigger was left out. L4603 is fixed, and the other five are open. Each has a case in `keepers/independent.py`.
+An independent test of keepers found six bugs in commit 138d6ad2, through real processes. Each showed in three runs of three, and not once its trigger was left out. L4603 and L4605 are fixed, and the other four are open. Each has a case in `keepers/independent.py`.
 
 Four are new since 0.3.0, which passes the same tests: P4601, H4602, P4604 and H4606. Fixes of other bugs brought them. L4603 and L4605 are gaps in the fixes of L4342 and L4345, and were not run on 0.3.0.
 
@@ -38,6 +38,16 @@ For up to 5 s after a new file system's first `keepers add`, clients are served 
 In those seconds `volume create --events` also asks for a needless `baton upgrade`, as it does in 0.3.0.
 
 **The cause:** `Node::awaits_first_keepers` admits clients as soon as the superblock has the level, but `level_for_shards` waits for the roster, which is read every 5 s. `KeeperOrders::await_logs` takes a log with no index for done.
+
+**The fix.** The rule is that nobody is told of keepers before the logs answer only through them. A shard that knows the level answers no further change from its objects, so it is enough that the shard knows.
+
+- Admission goes by `level_for_shards`. A server that is about to refuse reads the superblock and then the roster, and a shard takes that level before it takes a link.
+- `keepers add` waits for each running log that has no index. It tells that such a log runs by the copy of its end.
+- The problem `no keepers`, for which `baton up` waits, ends by the same level.
+- The level that a server has seen never falls, although two reads of the superblock can overtake each other.
+
+To wait only in `keepers add` would have left a mount that starts beside it, as one with a unit does. The cost is that a first `keepers add` takes up to 5 s longer.
+The tester's case and two in `keepers/first_keepers.py`, one for the command and one for admission, failed before the fix.
 
 ## After a repair, a lost revocation cannot be repeated (H4606)
 

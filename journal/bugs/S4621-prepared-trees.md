@@ -16,12 +16,20 @@
 
 **P4630: a limit stops applying when its mount is upgraded.** P4484's fix had dropped the last slash from a mount's name, and limits are kept by the exact name. That is undone. `limit` and `evict` find either spelling anyway.
 
+**W4626: a copy stayed a hard link of its source's files,** after `cp -al`. `is_the_very_file` was false for snapshots and mirrors, and `place` compared only with the namesake. The rule is that no file of the source counts as a copy. Once an old file with several names is about to be kept, `Originals` walks the source and notes its inode numbers, if the source is or was a tree of this file system. A tree that is put back into its own place keeps its files.
+We first meant to keep an old file only if all of its names are in the copy. That lost: it would fail, or copy anew, each nightly run whose result somebody keeps by `cp -al`. The cost is one more walk over such a source. A wrong guess on the way: a second listing of a local directory shared the offset of the first, and was empty.
+Two sources count as foreign, so that their links are kept as any other: a mirror from before an adoption, and a snapshot that `import` reads through a mount, which shows other numbers.
+
+**W4628: `import` succeeded with a torn copy of a file that was written through a mapping.** A store into a page that is already dirty does not move the ctime. So a local file is now read twice, and if the readings agree, it had those bytes at the moment between them. Only a change that is undone between two readings of its byte can escape. The second reading runs beside the check of the copy, and compares a sum that does not depend on which zeros are holes, since ext4 calls a preallocated range data once it is cached.
+
+| Other way | Why not |
+|---|---|
+| `fdatasync` or `sync_file_range` first, so that the next store moves the ctime | It does nothing on a tmpfs, and forces the source's writes out |
+| A read lease as a probe for writers | It needs ownership, fails on NFS, and can give a writer's `open` an error |
+| Read twice only if the ctime is recent | A page of a tmpfs stays dirty for ever |
+
+The cost is that second reading. It comes from the page cache, unless the file is too large for that.
+
 ## Open
-
-No fix of these was tried, for lack of time. Their cases are expected to fail.
-
-**W4626: a copy stays a hard link of its source's files,** after `cp -al`. `is_the_very_file` is false for snapshots and mirrors, and `place` compares only with the namesake. An old file with several names should be kept only once all of them are known to be in the copy, which needs a pass before the first is judged.
-
-**W4628: `import` succeeds with a torn copy of a file that is written through a mapping.** A store into a page that is already dirty does not move the ctime. An `fdatasync` before the first `stat` may help, but not on a tmpfs, and it costs a call for each file.
 
 **W4629: `restore --replace --checksum` does not mend a lost block that a gateway still caches.** `Copier::has` reads as any client does. It needs a read that passes the cache.
