@@ -160,6 +160,11 @@ impl Timing {
         self.0.read / 2
     }
 
+    /// For so long a stripe's subdirectories stay as they are for the clients that count them.
+    pub fn longest_pause(self) -> Duration {
+        self.0.read / 4
+    }
+
     /// A mount follows the move of a directory that it has used within this time.
     pub fn directory_in_use(self) -> Duration {
         self.0.read * 3

@@ -4,6 +4,7 @@
 //! every component that knows about clients, and [`Clients`] groups those.
 
 mod deferrals;
+mod pauses;
 mod rename_queue;
 
 use baton_protocol::message::Cap;
@@ -11,6 +12,7 @@ use baton_protocol::permission::Principal;
 use baton_protocol::{Id, Region, SessionId};
 
 use self::deferrals::Deferrals;
+use self::pauses::Pauses;
 use self::rename_queue::RenameQueue;
 use crate::caps::{Caps, Listings};
 use crate::context::Context;
@@ -39,6 +41,7 @@ pub struct Clients {
     pub evictions: Evictions,
     pub renames: RenameQueue,
     pub deferrals: Deferrals,
+    pub pauses: Pauses,
 }
 
 impl Clients {
@@ -58,6 +61,7 @@ impl Clients {
             evictions: Evictions::default(),
             renames: RenameQueue::default(),
             deferrals: Deferrals::default(),
+            pauses: Pauses::default(),
         }
     }
 
@@ -253,6 +257,7 @@ impl Clients {
             evictions,
             renames,
             deferrals: _,
+            pauses: _,
         } = self;
         sessions.check_invariants(cx);
         caps.check_invariants();

@@ -185,6 +185,7 @@ impl Handler<'_> {
             | Wait::Turn
             | Wait::Untried
             | Wait::Crowd(_)
+            | Wait::Pause(_)
             | Wait::Share => None,
         }
     }

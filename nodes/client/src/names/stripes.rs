@@ -11,12 +11,14 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::snapshot::{Era, Past, PastInode, PastRead};
 use baton_protocol::stripes::{Page, merge_inodes, merge_pages};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, Name, NameHash, Op, XattrMode, acl};
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 
 use crate::{Attr, Client, DirPage, Error, Leased, Result};
 
 /// So often a `stat` reads stripes whose attributes keep changing.
 const ROUNDS_MAX: u32 = 6;
+/// After so many rounds it asks that the subdirectories stay as they are.
+const ROUNDS_UNPAUSED: u32 = 2;
 /// The link count by which a directory tells programs that its subdirectories are not counted.
 const UNCOUNTED: u32 = 1;
 
@@ -56,6 +58,31 @@ fn edition(attr: Option<&Attr>) -> Option<(u64, u32, u64)> {
     living.map(|it| (it.data_version, it.nlink, it.size.wrapping_sub(it.stored)))
 }
 
+/// While it lasts, the stripes of a directory [hold back](Op::Pause) the changes of their subdirectories.
+struct Pause<'a> {
+    client: &'a Client,
+    dir: Id,
+}
+
+impl<'a> Pause<'a> {
+    /// It is only a help, so an error is left for the next round to meet.
+    async fn begin(client: &'a Client, dir: Id) -> Pause<'a> {
+        let pause = Pause { client, dir };
+        join_all(dir.stripes().map(|id| client.driver().ask(Op::Pause { id, is_over: false })))
+            .await;
+        pause
+    }
+}
+
+impl Drop for Pause<'_> {
+    fn drop(&mut self) {
+        for id in self.dir.stripes() {
+            let end = Op::Pause { id, is_over: true };
+            drop(self.client.driver().begin(|core, ticket| core.call(ticket, end)));
+        }
+    }
+}
+
 impl Client {
     /// The stripes count together only as of one moment: between two rounds of answers that agree, or in one answer.
     /// Stripes that stay at odds, as after the repair of a damaged one, are so taken as they are. If no such moment
@@ -74,7 +101,7 @@ impl Client {
             let all = dir.stripes().chain([dir]).map(|it| core.cached_attr(it));
             Option::<Vec<_>>::from_iter(all.map(|it| Some(edition(Some(&it?.value)))))
         });
-        let mut round = 0;
+        let (mut round, mut pause) = (0, None);
         let merged = loop {
             let stripes = try_join_all(dir.stripes().map(stat_stripe));
             let (own, stripes) = try_join(self.stat_directory(dir), stripes).await?;
@@ -87,8 +114,12 @@ impl Client {
             round += 1;
             if editions == last || is_off(Defence::StripesAreCompared) {
                 break merged;
-            } else if let Some(merged) = self.stat_stripes_at_once(dir).await {
+            } else if pause.is_none()
+                && let Some(merged) = self.stat_stripes_at_once(dir).await
+            {
                 break merged;
+            } else if round == ROUNDS_UNPAUSED {
+                pause = Some(Pause::begin(self, dir).await);
             } else if round == ROUNDS_MAX {
                 break Inode { nlink: merged.nlink.min(UNCOUNTED), ..merged };
             }

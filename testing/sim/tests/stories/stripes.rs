@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use baton_client::{Error, RenameMode};
+use baton_protocol::message::{Request, ToShard};
 use baton_protocol::stripes::POLICY;
 use baton_protocol::{
-    AttrChange, Error as Refusal, Id, Kind, Name, NameHash, Timestamp, XattrMode,
+    AttrChange, Error as Refusal, Id, Kind, Name, NameHash, Op, Timestamp, XattrMode,
 };
 use baton_sim::campaign::Campaign;
 use baton_sim::nodes::{Actor, Settings, name};
@@ -75,7 +76,7 @@ fn a_crowd_has_the_stripes_dealt_out_and_one_client_does_not() {
 
 /// W3106 and H3105. There are always one or two subdirectories, and each answer of the stripe on [`B`] takes 50 ms.
 #[test]
-fn subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all() {
+fn subdirectories_that_keep_changing_are_counted_rightly() {
     tell(async |stage| {
         let (frames, names) = parted(&stage).await;
         let (maker, counter) = (stage.cluster.client(), stage.cluster.client());
@@ -96,12 +97,45 @@ fn subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all() {
                     slow.open();
                 };
                 let links = join(counter.stat(frames), open).await.0.unwrap().nlink;
-                assert!([1, 3, 4].contains(&links), "it has never had {links} links");
+                assert!([3, 4].contains(&links), "it has never had {links} links");
             }
             is_over.set(true);
         };
         join(rotate, count).await;
         assert_eq!(counter.stat(frames).await.unwrap().nlink, 3);
+    });
+}
+
+#[test]
+fn a_reader_that_stops_while_it_counts_holds_a_mkdir_up_only_for_a_moment() {
+    tell(async |stage| {
+        let (frames, names) = parted(&stage).await;
+        let (maker, counter) = (stage.cluster.client(), stage.cluster.client());
+        let is_its_end = |message: &ToShard| {
+            matches!(message, ToShard::Request(Request { op: Op::Pause { is_over: true, .. }, .. }))
+        };
+        let (end, longest) = (Gate::default(), std::cell::Cell::new(ms(0)));
+        let _unsent = Rule::hold(&end, sent_by(&counter, None, is_its_end));
+        maker.create(frames, &names[0], Kind::Directory).await.unwrap();
+        let rotate = async {
+            for turn in 0..200 {
+                let make = timed(maker.create(frames, &names[(turn + 1) % 2], Kind::Directory));
+                let took = make.await.max(timed(maker.rmdir(frames, &names[turn % 2])).await);
+                longest.set(longest.get().max(took));
+            }
+        };
+        let count = async {
+            let stat = async {
+                for _ in 0..200 {
+                    counter.stat(frames).await.unwrap();
+                    sleep(ms(1)).await;
+                }
+            };
+            futures::future::select(Box::pin(stat), Box::pin(end.reached())).await;
+        };
+        join(rotate, count).await;
+        end.open();
+        assert!((READ_LEASE / 8..READ_LEASE / 2).contains(&longest.get()), "{longest:?}");
     });
 }
 
