@@ -63,6 +63,8 @@ pub struct Context {
     pub freezes: Freezes,
     /// This shard's share of the room by which removals may grow the metadata, in bytes.
     pub spare_room: u64,
+    /// No server that could get this shard's files is known to speak only an older wire.
+    pub oldest_wire: u16,
     clocks: Clocks,
     configured: Limits,
     store_is_full: bool,
@@ -102,6 +104,7 @@ impl Context {
             freezes: Freezes::default(),
             clocks: Clocks::default(),
             spare_room: u64::MAX,
+            oldest_wire: baton_protocol::codec::WIRE_VERSION,
             store_is_full: false,
             room_measured: None,
             has_no_log: false,

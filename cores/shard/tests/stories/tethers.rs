@@ -104,3 +104,14 @@ fn a_holder_of_a_large_file_can_ask_which_bytes_have_changed() {
     assert_eq!(changed(1), Ok(Outcome::Changed([5..6, 9000..9001].into_iter().collect())));
     assert_eq!(changed(0), Ok(Outcome::Done));
 }
+
+/// W4503.
+#[test]
+fn no_hold_is_tethered_beside_a_server_that_would_not_wait_for_it() {
+    let mut stage = Stage::new();
+    let (id, [_, token]) = held_file(&mut stage);
+    stage.set_oldest_wire(A, 20);
+    assert_eq!(stage.call(MAPPER, A, Op::Tether { id, token }).outcome, Err(Error::Raced));
+    stage.set_oldest_wire(A, 21);
+    stage.call(MAPPER, A, Op::Tether { id, token }).outcome.unwrap();
+}

@@ -142,6 +142,7 @@ async fn converse(
     queue: &mut mpsc::Receiver<Gossip>,
 ) -> Result<(), Error> {
     let (connection, incarnation) = greet(us.clone(), server).await?;
+    us.node.wires.lock().insert(server, connection.peer.wire);
     let mut checks = pin!(check_new_connections(us, server, incarnation));
     let (sender, mut receiver) = connection.split::<Gossip, ()>();
     // What was said while nobody listened is out of date.

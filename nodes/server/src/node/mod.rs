@@ -5,6 +5,7 @@ pub mod messages;
 pub mod reach;
 pub mod speed;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -14,6 +15,7 @@ use baton_net::{Cluster, Dialer};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::{Level, ShardId};
 use baton_store::Store;
+use parking_lot::Mutex;
 
 use crate::identity::Guarded;
 use crate::stored::Roster;
@@ -44,6 +46,8 @@ pub struct Node {
     pub lacks_keepers: Arc<AtomicBool>,
     pub overload: Arc<crate::connections::overload::Overload>,
     pub speeds: crate::node::speed::Speeds,
+    /// Of the last link to each other server.
+    pub wires: Mutex<BTreeMap<ShardId, u16>>,
     pub main: tokio::runtime::Handle,
     pub admission: Arc<Admission>,
     /// Also holds this server's view of the cluster.
@@ -89,6 +93,13 @@ impl Node {
             self.adopt_roster(Roster::read(&*self.store).await?);
         }
         Ok(lacks_keepers() && is_need_of_keepers_noted(&*self.store).await?)
+    }
+
+    /// The newest wire that all listed servers spoke when they were last reached.
+    pub fn oldest_wire(&self) -> u16 {
+        let (cluster, wires) = (self.dialer.cluster(), self.wires.lock());
+        let known = cluster.servers.iter().filter_map(|it| wires.get(&it.shard).copied());
+        known.fold(baton_protocol::codec::WIRE_VERSION, u16::min)
     }
 
     /// The name of the server that runs `shard`.

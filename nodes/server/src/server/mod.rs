@@ -124,6 +124,7 @@ impl Server {
             lacks_keepers,
             overload: Default::default(),
             speeds: Default::default(),
+            wires: Default::default(),
             main: tokio::runtime::Handle::current(),
             dialer,
             roster: Default::default(),
