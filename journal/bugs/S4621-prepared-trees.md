@@ -30,6 +30,4 @@ Two sources count as foreign, so that their links are kept as any other: a mirro
 
 The cost is that second reading. It comes from the page cache, unless the file is too large for that.
 
-## Open
-
-**W4629: `restore --replace --checksum` does not mend a lost block that a gateway still caches.** `Copier::has` reads as any client does. It needs a read that passes the cache.
+**W4629: `restore --replace --checksum` did not mend a lost block that a gateway still cached.** `Copier::has` read as any client does. The rule is that only the store can vouch for a copy. The client that makes copies now has `reads_afresh`, so the same holds for reading a new copy back, and for going on in an unfinished one. The source of a `clone` has another client, and is still read through the caches, so a gateway's last copy of a block can mend it. The cost is that the store serves all of those reads.

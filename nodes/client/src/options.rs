@@ -26,6 +26,8 @@ pub struct Options {
     pub inline_bytes: usize,
     /// `None` gives the client 64 MiB of its own.
     pub blocks: Option<BlockCache>,
+    /// Blocks are read from the store itself, which may have lost what a gateway still has.
+    pub reads_afresh: bool,
     /// No write returns before it is durable.
     pub write_through: bool,
     pub upper_cache: Option<Arc<dyn UpperCache>>,
@@ -50,6 +52,7 @@ impl Default for Options {
             dirty_bytes: 64 << 20,
             inline_bytes: 16 << 10,
             blocks: None,
+            reads_afresh: false,
             write_through: false,
             upper_cache: None,
             top: None,

@@ -278,7 +278,7 @@ def restart(c):
     must(c, "down", c.dir), must(c, "up", c.dir)
 
 
-@case(*ONE, "--gateways", "1", bug="W4629", fails="always")
+@case(*ONE, "--gateways", "1", bug="W4629")
 def checksum_believes_the_gateways_memory(c):
     top, data = volume(c, "show", 0o755), os.urandom(3_000_000)
     put(top + "/frame", data)

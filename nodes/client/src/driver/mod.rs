@@ -145,7 +145,7 @@ impl Driver {
         let driver = Arc::new(Driver {
             rights: host.rights(),
             blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
-            store: Arc::new(Store::new(host.clone())),
+            store: Arc::new(Store::new(host.clone(), options.reads_afresh)),
             packs_rest_until: Mutex::default(),
             watched: Watched::default(),
             uploads: Arc::default(),

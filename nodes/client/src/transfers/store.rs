@@ -18,6 +18,8 @@ pub(super) const PAUSE_MAX: Duration = Duration::from_secs(1);
 pub(crate) struct Store {
     pub host: Arc<dyn Host>,
     pub blocks_fetched: AtomicU64,
+    /// See [`Options::reads_afresh`](crate::Options::reads_afresh).
+    reads_afresh: bool,
     is_closed: AtomicBool,
 }
 
@@ -32,8 +34,13 @@ impl Attempts {
 }
 
 impl Store {
-    pub fn new(host: Arc<dyn Host>) -> Store {
-        Store { host, blocks_fetched: AtomicU64::new(0), is_closed: AtomicBool::new(false) }
+    pub fn new(host: Arc<dyn Host>, reads_afresh: bool) -> Store {
+        Store {
+            host,
+            blocks_fetched: AtomicU64::new(0),
+            reads_afresh,
+            is_closed: AtomicBool::new(false),
+        }
     }
 
     /// The client has stopped, so nothing is tried again.
@@ -43,7 +50,12 @@ impl Store {
 
     /// `None` if the block is missing.
     pub async fn read(&self, read: PartRead) -> Result<Option<Proven>> {
-        self.persist(&read.block.key(read.file), || self.host.read_part(read)).await
+        let key = read.block.key(read.file);
+        if self.reads_afresh {
+            let stored = self.persist(&key, || self.host.read_afresh(read.of_the_store())).await?;
+            return Ok(Proven::of_reply(read, stored));
+        }
+        self.persist(&key, || self.host.read_part(read)).await
     }
 
     pub async fn space(&self) -> Result<Space> {

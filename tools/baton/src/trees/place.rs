@@ -52,6 +52,8 @@ impl Place {
             name: format!("{}:baton", rustix::system::uname().nodename().to_string_lossy()),
             user: Some(rustix::process::getuid().as_raw()),
             upper_cache: confinement.then(|| watch.clone() as _),
+            // What it reads are copies, to see whether they are whole.
+            reads_afresh: true,
             cached_facts: 200_000,
             ..Options::default()
         };
