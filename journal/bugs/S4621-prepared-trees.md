@@ -18,7 +18,7 @@
 
 **W4626: a copy stayed a hard link of its source's files,** after `cp -al`. `is_the_very_file` was false for snapshots and mirrors, and `place` compared only with the namesake. The rule is that no file of the source counts as a copy. Once an old file with several names is about to be kept, `Originals` walks the source and notes its inode numbers, if the source is or was a tree of this file system. A tree that is put back into its own place keeps its files.
 We first meant to keep an old file only if all of its names are in the copy. That lost: it would fail, or copy anew, each nightly run whose result somebody keeps by `cp -al`. The cost is one more walk over such a source. A wrong guess on the way: a second listing of a local directory shared the offset of the first, and was empty.
-Two sources count as foreign, so that their links are kept as any other: a mirror from before an adoption, and a snapshot that `import` reads through a mount, which shows other numbers.
+A link to any other file is kept, as `rsync` keeps it, even if that file has taken the source's name since the snapshot. Two sources count as foreign, so that their links are kept as any other: a mirror from before an adoption, and a snapshot that `import` reads through a mount, which shows other numbers.
 
 **W4628: `import` succeeded with a torn copy of a file that was written through a mapping.** A store into a page that is already dirty does not move the ctime. So a local file is now read twice, and if the readings agree, it had those bytes at the moment between them. Only a change that is undone between two readings of its byte can escape. The second reading runs beside the check of the copy, and compares a sum that does not depend on which zeros are holes, since ext4 calls a preallocated range data once it is cached.
 

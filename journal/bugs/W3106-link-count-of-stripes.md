@@ -19,10 +19,20 @@ After six rounds the directory shows a link count of 1, which programs take for 
 |---|---|
 | Always a count of 1 | It is true, but a quiet directory would lose an answer that it has |
 | Two rounds that agree on all changes | They never do while frames arrive |
-| Hold changes back for the `stat` | It would give an exact count on several shards too. But it takes a new message, and lets a slow reader hold up writers. Not built |
+| Hold changes back for the `stat` | It would give an exact count on several shards too. It takes a new message, and lets a slow reader hold up writers. Built later, as below |
 
-**What stays.** We had expected one answer to settle the first case, since a single mount makes all of its changes. But the balancer dealt the stripes out to three servers within seconds. From then on, about half of a limited mount's looks showed 1, and the others 3 or 4. That case allows only 3 and 4, so it still fails.
+**The second fix.** We had expected one answer to settle the first case, since a single mount makes all of its changes. But the balancer dealt the stripes out to three servers within seconds. From then on, about half of a limited mount's looks showed 1.
+
+So after two rounds that disagree, a client sends each stripe an `Op::Pause`. Its shard then holds back each later `mkdir`, `rmdir` and rename of a subdirectory there, until all who asked have ended the pause, or for a quarter of a read lease. Files come and go as before. Nothing rests on the pause: the count still comes from two rounds that agree, so a move or a takeover need not carry it. A change that arrived before a pause passes it, so no change waits for two.
+
+| Option | Why not |
+|---|---|
+| A transaction in which each stripe notes its count | A `stat` would be a logged change, need the right to write, and raise the ctime |
+| A history of each stripe's counts | No clock says which of them held at one moment |
+| Put off the answer to a revocation | A busy stripe grants no capability, and the client's other revocations would wait too |
+
+The count is still 1 for a reader that cannot make two rounds within the pause, such as one that is limited to 10 requests a second, beside a server of 0.3.0, and under a stream of `chmod`s or of renames into the directory.
 
 **Cost.** A client's first `stat` of a busy directory takes one more request, and a second round if its stripes are on several shards. A `mkdir` or `rmdir` raises a striped directory's ctime by one more nanosecond than its mtime. A server of release 0.3.0 does not count those changes, so beside one a wrong count is rarer, but still possible.
 
-**Tests.** `striped_directory_shows_only_link_counts_that_it_has_had`, and the story `subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all`, whose stripes are on two shards.
+**Tests.** The cases in `names/stripe_counts.py`, of which that on several servers showed 1 before the second fix. The story `subdirectories_that_keep_changing_are_counted_rightly` no longer allows 1, and the one after it bounds the pause.

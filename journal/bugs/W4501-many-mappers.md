@@ -8,6 +8,7 @@ The cost is that a file which many processes have open is tethered sooner, and l
 
 **P4502.** A mount with 1,000 files of 1 MiB open tethered some, so their writer waited 19 s for it, where 0.3.0 took 1.6 s. A file with under 4 MiB cached is now never tethered, and loses its pages instead. So a mount keeps only about 1 GiB of the pages of small files that are open.
 
-**W4503 is open, and lasts only while servers of 0.3.0 run.** A tethered file that moves to such a server loses the longer wait, and its mount does not shed it. The upgrade's steps put the servers before the mounts.
+**W4503.** A tethered file that moved to a server of 0.3.0 lost the longer wait. To have its mount shed it then would not do, since a takeover can bring it there while the mount is silent. So no shard tethers a hold while any listed server has last spoken wire 20, and mounts shed those pages from the start. The story `no_hold_is_tethered_beside_a_server_that_would_not_wait_for_it` shows the refusal.
+What is left is a server of 0.3.0 that comes after the tether, or that this server has not yet reached. No level locks such a server out. To count every server that has not been reached as old would cut all mounts down to 1 GiB whenever a server restarts while another is down.
 
 `testing/cases/mappings/large.py` has a case for each of the first two, which failed before.

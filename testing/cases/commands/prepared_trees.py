@@ -193,8 +193,8 @@ def no_kind_of_copy_stays_a_link_of_its_source(c):
     copies = {
         "restored": ("restore", url, "/show/restored", "--only", "v1"),
         "cloned": ("clone", "show@final/v1", "/show/cloned"),
-        "imported": ("import", top + "/v1", "/show/imported"),
         "lone": ("restore", url, "/show/lone/twin", "--only", "v1/twin"),
+        "imported": ("import", top + "/v1", "/show/imported"),
     }
     for name, args in copies.items():
         subprocess.check_call(["cp", "-al", top + "/v1", f"{top}/{name}"])
