@@ -3,7 +3,9 @@
 **Found by** an independent test of the fix of W3502.
 
 **W4501.** 128 processes mapped one file of 800 MiB, which is below the limit for a tether. Their mount was frozen, and a mapping showed the old byte for up to 3 s after another mount's sync. A drop must unmap each page from every process, and the deputy took 4 to 8 s of processor time, against 0.6 s for one mapper.
-The burden now counts a twelfth more for each further handle of a file, since each may be a process's mapping. Processes that have inherited one mapping by `fork` share its handle, and Linux tells of neither, so that part stays open. The size of the machine's page tables would bound it, but counts anonymous memory too, and would tether everything on a render node.
+The burden now counts a twelfth more for each further handle of a file, since each may be a process's mapping. Processes that have inherited one mapping by `fork` share its handle, and Linux tells of neither. The size of the machine's page tables would bound them, but counts anonymous memory too, and would tether everything on a render node.
+So while a file of 4 MiB or more stays open, the mount counts its mappers in `/proc`, and takes the greater number. That can only make it more careful. Each count is followed by a rest of 200 times its processor time, so it takes at most 0.5% of a core. `sync_overtakes_a_mapping_that_many_processes_have_inherited` failed before.
+What stays open is the time until the next count, and processes that a mount in a container cannot see. No count can close the first: a process can fork after its mount has fallen silent. Only a tether on every file that may be mapped would, and P4502 shows what that costs.
 The cost is that a file which many processes have open is tethered sooner, and less of it stays cached, even if none maps it.
 
 **P4502.** A mount with 1,000 files of 1 MiB open tethered some, so their writer waited 19 s for it, where 0.3.0 took 1.6 s. A file with under 4 MiB cached is now never tethered, and loses its pages instead. So a mount keeps only about 1 GiB of the pages of small files that are open.

@@ -93,6 +93,10 @@ impl Burden {
         self.files.get(&node).is_some_and(|(_, it)| it.bytes >= TETHERED_BYTES_MIN)
     }
 
+    pub fn worth_a_tether(&self) -> impl Iterator<Item = NodeId> {
+        self.files.iter().filter(|(_, it)| it.1.bytes >= TETHERED_BYTES_MIN).map(|(node, _)| *node)
+    }
+
     pub fn files_of(&self, term: Term) -> Vec<NodeId> {
         self.files.iter().filter(|(_, it)| it.0 == term).map(|(node, _)| *node).collect()
     }

@@ -2,8 +2,8 @@
 
 A drop that is held up stands in for one of tens of GiB, and a short read lease makes a small mapping count as large.
 """
-import contextlib, ctypes, mmap, os, signal
-from harness import background, case, libc
+import contextlib, ctypes, json, mmap, os, signal, time
+from harness import background, case, child, libc
 from helpers.commands import must
 from helpers.constants import PAGE
 from helpers.files import cached_pages
@@ -146,6 +146,21 @@ def sync_overtakes_a_file_that_many_processes_map(c):
         write_and_sync(fd, size - 1)
         if has_its_last_page(pages):
             return "a silent mount still had the old page of a file that is open 129 times when a sync returned"
+
+
+@case(*LEASES, bug="W4501")
+def sync_overtakes_a_mapping_that_many_processes_have_inherited(c):
+    """The mount counts them only now and then, and takes a hold when it has."""
+    fd, pages = mapped_on_b(c, size := 128 << 20)
+    for _ in range(128):
+        child(signal.pause)
+    wait_until(lambda: any(it["write_lease_ms"] for it in json.loads(must(c, "caps", "/shot/cache", "--json"))["holders"] if "mount-1" in it["name"]), 60)
+    time.sleep(2)
+    assert wait_until(lambda: pages[::PAGE].count(0) == cached_pages(pages) == size // PAGE, 120)
+    with slow_helpers(c, 10), frozen(c, "mount-1"):
+        write_and_sync(fd, size - 1)
+        if has_its_last_page(pages):
+            return "a silent mount still had the old page of a mapping that 129 processes share when a sync returned"
 
 
 @case("--read-lease", "1s", "--write-lease", "120s", bug="P4502")

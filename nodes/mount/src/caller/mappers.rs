@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use baton_fuse::{Device, NodeId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::processes::{all, can_write, is_writable, numbers, read_about};
 
@@ -56,6 +57,17 @@ pub fn files(
     mappings_of(process, device).map(move |(it, link)| {
         (it.ino, baton_fuse::node_at(&link, device).ok().flatten(), is_writable(&link))
     })
+}
+
+/// By inode number, how many of the processes that we may look at have mapped each file on this device.
+pub fn count(device: Device) -> FxHashMap<u64, u32> {
+    let mut counts = FxHashMap::default();
+    for process in all() {
+        for ino in FxHashSet::from_iter(mappings_of(process, device).map(|(it, _)| it.ino)) {
+            *counts.entry(ino).or_default() += 1;
+        }
+    }
+    counts
 }
 
 /// Whether some process has mapped this file through a descriptor that could write.

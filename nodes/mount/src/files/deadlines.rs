@@ -180,7 +180,11 @@ impl Files {
 
     /// Never returns.
     pub async fn keep_deadlines(self: &Arc<Self>) {
-        tokio::join!(self.keep_planning(), self.keep_within_the_burden());
+        tokio::join!(
+            self.keep_planning(),
+            self.keep_within_the_burden(),
+            self.keep_counting_mappers()
+        );
     }
 
     async fn keep_planning(self: &Arc<Self>) {

@@ -8,21 +8,27 @@ use std::time::Duration;
 
 use baton_fuse::NodeId;
 use baton_kernel_cache::{Burden, Recall, Share, Term, Weight};
+use baton_net::clock::thread_cpu_seconds;
 use baton_protocol::{Id, Leases, Tick};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Files;
+use crate::caller::mappers;
 use crate::kernel::drop_around;
 use crate::threads::{Pool, until};
 
 const FILES_AT_ONCE: usize = 64;
+/// A count of the mappers is followed by a rest of so many times the processor time that it took.
+const REST_AFTER_A_COUNT: f64 = 200.0;
 
 pub struct Tethers {
     burden: Mutex<Burden>,
+    /// As they were last counted, by inode number.
+    mappers: Mutex<FxHashMap<u64, u32>>,
     /// Notified whenever its weight changes.
     changed: Notify,
     /// Some file has needed one. Until then, the client is not asked.
@@ -36,12 +42,14 @@ impl Tethers {
         let memory = rustix::system::sysinfo();
         let memory = memory.totalram * u64::from(memory.mem_unit);
         let burden = Mutex::new(Burden::new(leases, memory));
-        let (changed, are_used, have_ended) = Default::default();
-        Tethers { burden, changed, are_used, have_ended }
+        let (mappers, changed, are_used, have_ended) = Default::default();
+        Tethers { burden, mappers, changed, are_used, have_ended }
     }
 
     /// See [`Burden::set`]. Returns the file's [lead](Burden::lead).
     pub fn count(&self, node: NodeId, term: Term, share: Share) -> Duration {
+        let mappers = self.mappers.lock().get(&node.ino().0).copied();
+        let share = Share { handles: share.handles.max(mappers.unwrap_or(0)), ..share };
         let mut burden = self.burden.lock();
         let before = burden.weight();
         burden.set(node, term, share);
@@ -76,7 +84,7 @@ impl Files {
 
     /// Never returns.
     pub(super) async fn keep_within_the_burden(&self) {
-        let Tethers { burden, changed, are_used, have_ended } = &self.deadlines.tethers;
+        let Tethers { burden, changed, are_used, have_ended, .. } = &self.deadlines.tethers;
         let tether = async |node| {
             let may_be_tethered = !have_ended.load(SeqCst) && burden.lock().is_worth_a_tether(node);
             if let Some(id) = self.caches.id(node).ok().filter(|_| may_be_tethered) {
@@ -98,6 +106,30 @@ impl Files {
             let surplus = burden.lock().too_much_for_a_write_lease();
             self.shed(surplus).await;
             tokio::task::yield_now().await;
+        }
+    }
+
+    /// Processes that have inherited a mapping share one handle, and Linux tells of no `fork`. Never returns.
+    pub(super) async fn keep_counting_mappers(&self) {
+        let (Tethers { burden, mappers: counted, .. }, device) =
+            (&self.deadlines.tethers, self.caches.device);
+        let mut earlier = FxHashSet::default();
+        loop {
+            sleep(self.read_lease).await;
+            let large = FxHashSet::from_iter(burden.lock().worth_a_tether());
+            // Most files are closed again too soon to be worth a count.
+            if std::mem::replace(&mut earlier, large).is_disjoint(&earlier) {
+                counted.lock().clear();
+                continue;
+            }
+            let count = move || {
+                let began = thread_cpu_seconds();
+                (mappers::count(device), thread_cpu_seconds() - began)
+            };
+            let (counts, seconds) = Pool::Callers.run(count).await;
+            *counted.lock() = counts;
+            earlier.iter().for_each(|node| _ = self.plan(*node, None));
+            sleep(Duration::from_secs_f64(seconds * REST_AFTER_A_COUNT)).await;
         }
     }
 
