@@ -10,7 +10,7 @@ Neither extreme is right. With a round trip of 3.5 ms, a mapped file's 16 pages 
 1. **Proofs of any aligned KiB** (`protocol/src/block/part.rs`). The gateway hashes what it leaves out of a stripe, which is at most 64 KiB at each end of a part, and sends those hashes. Whole stripes are proven by just what the store has, so there is one checker. Nothing that is stored changes.
 2. **One request with two ranges.** A read *needs* some KiB and *wants* the rest of its block. The gateway chooses. It fetches all that is wanted from the store either way, so the 15 small reads that follow cost the store nothing.
 3. **The gateway measures its own queue** by echoes (`nodes/gateway/src/queue.rs`), and paces what is not needed (`pace.rs`).
-4. **The client judges its own link** (`nodes/client/src/real/prices.rs`). It wants no more than it needs if that would take over eight round trips and over 10 ms, by the best of its last four rates.
+4. **The client judges its own link** (`nodes/client/src/real/prices.rs`). It wants no more than it needs if that would take longer than the round trips that it saves and over 10 ms, by the best of its last four rates.
 
 ## The options
 | Question | Chosen | Not chosen, and why |
@@ -19,7 +19,7 @@ Neither extreme is right. With a round trip of 3.5 ms, a mapped file's 16 pages 
 | How many requests? | One | One for the need and one for the rest. It doubles the packets just when the rest is refused |
 | How is the queue seen? | An echo from the client, when 256 KiB of the body or all of it has come | `TCP_INFO`. Each socket's estimate is as old as its last use, it ends at a relay, and it misses a gateway that waits for a processor. An echo of the header alone would pass a fair queue |
 | Whose fault is a late echo? | The gateway's only if eight different links in a row are late | A mean, which a few starved or distant clients would decide. With eight, a handful of mounts never count as a crowd |
-| After a refusal? | The client wants nothing more of that block for 250 ms | Asking again with each page. Nearly every block would be granted half way, for both the round trips and the bytes |
+| After a refusal? | The client asks again with its next read, and bids less (see below) | Wanting nothing more of that block for 250 ms, which was built first. One unlucky moment then cost a mapping 15 round trips |
 | A block of which scraps are cached? | It is fetched over them, in one request | One request for each gap |
 | Readers that waited for a block which was then refused? | Each asks for just its own bytes | Wanting the block again, which could cost the sixteenth reader sixteen round trips |
 | Stripes of 16 KiB | | They change what is stored, and still send four times a page |
@@ -39,6 +39,12 @@ The first rule sent what was wanted while the measured queue was under one and a
 
 In a wave the slow gateway refused half of the bytes that were wanted, and its link stayed full all the same. The queue that a request found was 3 to 9 ms on average, and a task now met it up to 60 times where it had met it 10 times.
 What is not needed was four to six times what is. So fewer bytes in all are not the point: an idle link should carry whole blocks. The point is a link that stays short of full.
+
+## Not all blocks are worth the same
+On real machines, with two gateways for the load of four, a build that never sent more than was needed cut a task's bytes from 4.0 MB to 1.35, and raised its requests from 20 to 85. The gateways' processor time hardly fell: **a request costs 85 µs there, which is what 27 kB cost.**
+So the rest of a mapped file, which saves 15 requests, is cheap, and the rest of a texture, which saves 3, is dear. The first pace treated them alike.
+
+A client now learns how many reads of a block follow a miss, for each length of read (`nodes/client/src/blocks/visits.rs`). It bids a queue of one round trip for every six that it expects to save. Learning by directory lost on paper, since a wave's shot is new to every client.
 
 ## Mistakes
 - The checker at first ignored bytes after a proof. The bytes that it gave were true, but a gateway could have pinned 4 MiB of a client's memory with each KiB. A test that offered one part's proof for another found it.

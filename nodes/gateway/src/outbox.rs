@@ -101,7 +101,15 @@ mod tests {
     fn push(outbox: &mut Outbox<()>, number: u64, (file, is_awaited): (u64, bool), frames: usize) {
         let block = BlockId { session: SessionId(1), token: Token(1), number };
         let (file, sent) = (Id::ROOT.file(Ino(file)), Span::default());
-        let read = PartRead { file, block, block_len: 0, needed: sent, wanted: sent, is_awaited };
+        let read = PartRead {
+            file,
+            block,
+            block_len: 0,
+            needed: sent,
+            wanted: sent,
+            is_awaited,
+            saves: 0,
+        };
         let request = Request::Part { read, round_trip: Default::default(), width: u8::MAX };
         let body = vec![Bytes::from(vec![0; FRAME_MAX * frames / 3]); 3];
         let reply = Reply::Part { sent, wants_echo: false, hint: Default::default(), rest: 0 };

@@ -39,6 +39,8 @@ pub struct PartRead {
     pub wanted: Span,
     /// A program is waiting for it.
     pub is_awaited: bool,
+    /// How many later requests the client expects to do without, if it is sent all that it wants.
+    pub saves: u8,
 }
 
 /// What a gateway says with every part, so that the next read goes where there is room.

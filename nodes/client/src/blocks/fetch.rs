@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use baton_net::problems::Report;
-use baton_protocol::Tick;
 use baton_protocol::block::{PartRead, part};
 use baton_protocol::codec::Damaged;
 
@@ -21,14 +20,13 @@ pub(super) struct Fetcher {
     pub of: Block,
     pub read: PartRead,
     pub number: u64,
-    /// What has come, and when.
-    pub fetched: (Run, Tick),
+    pub fetched: Run,
 }
 
 impl Drop for Fetcher {
     fn drop(&mut self) {
-        let (run, now) = std::mem::take(&mut self.fetched);
-        self.cache.memory.lock().end(now, (self.of, self.number), run);
+        let run = std::mem::take(&mut self.fetched);
+        self.cache.memory.lock().end(self.of, self.number, run);
     }
 }
 
@@ -39,7 +37,7 @@ impl Fetcher {
             Some(run) => run,
             None => self.read_the_store().await?,
         };
-        self.fetched = (run.clone(), self.store.host.now());
+        self.fetched = run.clone();
         Ok(run)
     }
 

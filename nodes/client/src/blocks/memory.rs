@@ -1,11 +1,8 @@
 //! Which spans of which blocks are in memory or on their way, and so what a read has to ask for.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
-use baton_protocol::Tick;
 use baton_protocol::block::{STRIPE, Span};
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -13,14 +10,11 @@ use futures::future::Shared;
 use lru::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
+use super::visits::Visits;
 use super::{Block, Fault};
 
 /// What the bookkeeping of one piece costs in memory, roughly.
 const PIECE_COST: usize = 512;
-/// After a gateway has sent only what was needed of a block, no more is asked for so long. A reader that got the
-/// rest at last would have paid for both the round trips and the bytes.
-const DECLINED_FOR: Duration = Duration::from_millis(250);
-const DECLINED_MAX: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 pub(super) type Fetch = Shared<oneshot::Receiver<Result<Run, Fault>>>;
 
@@ -51,7 +45,7 @@ pub(super) struct Memory {
     last_number: u64,
     /// The blocks that were fetched on a guess, and that nobody has used yet.
     pub guessed: FxHashSet<Block>,
-    declined_until: LruCache<Block, Tick, FxBuildHasher>,
+    pub visits: Visits,
 }
 
 impl Run {
@@ -73,10 +67,9 @@ impl Run {
 
 impl Memory {
     pub fn new(capacity: usize) -> Memory {
-        let (runs, coming, guessed) = Default::default();
+        let (runs, coming, guessed, visits) = Default::default();
         let costs = LruCache::unbounded_with_hasher(FxBuildHasher);
-        let declined_until = LruCache::with_hasher(DECLINED_MAX, FxBuildHasher);
-        Memory { capacity, runs, costs, bytes: 0, coming, last_number: 0, guessed, declined_until }
+        Memory { capacity, runs, costs, bytes: 0, coming, last_number: 0, guessed, visits }
     }
 
     pub fn run_at(&mut self, block: Block, at: u32) -> Option<&Run> {
@@ -122,10 +115,6 @@ impl Memory {
         self.runs_of(block).next().is_some() || self.coming_of(block).next().is_some()
     }
 
-    pub fn was_declined(&self, block: Block, now: Tick) -> bool {
-        self.declined_until.peek(&block).is_some_and(|until| now < *until)
-    }
-
     /// Returns the number for [`Memory::end`].
     pub fn begin(&mut self, block: Block, coming: Coming) -> u64 {
         self.last_number += 1;
@@ -134,13 +123,11 @@ impl Memory {
     }
 
     /// A fetch has ended, and the run is empty if it has brought nothing.
-    pub fn end(&mut self, now: Tick, (block, number): (Block, u64), run: Run) {
-        let asked = self.coming.remove(&(block, number)).expect("a fetch ends once");
+    pub fn end(&mut self, block: Block, number: u64, run: Run) {
+        self.coming.remove(&(block, number)).expect("a fetch ends once");
         if run.span.is_empty() {
             self.guessed.remove(&block);
             return;
-        } else if !run.span.covers(asked.wanted) {
-            self.declined_until.put(block, now + DECLINED_FOR);
         }
         let nearby = self.runs.range((block, 0)..(block, run.span.end)).rev();
         let overlapped = nearby.map(|(_, it)| it.span).take_while(|it| it.end > run.span.start);

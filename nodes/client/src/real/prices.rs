@@ -8,8 +8,8 @@ use std::time::Duration;
 use baton_net::blocks::Progress;
 use baton_protocol::Tick;
 
-/// The rest of a block is taken to save so many round trips.
-const ROUND_TRIPS_SAVED: u32 = 8;
+/// A gateway's queue delays all of a task's reads, so it may be only one round trip long for every so many that are saved.
+const SAVED_FOR_ONE: u32 = 6;
 /// Bytes that take less than this are never too dear, so that a busy processor does not pass for a thin link.
 const CHEAP: Duration = Duration::from_millis(10);
 /// A measurement counts for so long.
@@ -29,8 +29,13 @@ pub struct Prices {
 }
 
 impl Prices {
+    /// The queue that it is worth to save so many round trips.
+    pub fn bid(&self, saves: u8) -> Duration {
+        self.round_trip() * saves.into() / SAVED_FOR_ONE
+    }
+
     /// Zero while it is unknown, so that a new client takes no queue for granted.
-    pub fn round_trip(&self) -> Duration {
+    fn round_trip(&self) -> Duration {
         self.round_trip.map_or(Duration::ZERO, |(shortest, _)| shortest)
     }
 
@@ -54,8 +59,8 @@ impl Prices {
     }
 
     /// Whether bytes that are not needed yet would take less time than the round trips that they may save.
-    pub fn are_worth_it(&self, now: Tick, bytes: u32) -> bool {
-        let worth = CHEAP.max(self.round_trip() * ROUND_TRIPS_SAVED).as_secs_f64();
+    pub fn are_worth_it(&self, now: Tick, bytes: u32, saves: u8) -> bool {
+        let worth = CHEAP.max(self.round_trip() * saves.into()).as_secs_f64();
         let is_slow = |(rate, at): &&(f64, Tick)| now - *at < MEMORY && rate * worth < bytes.into();
         self.rates.iter().filter(is_slow).count() < RATES
     }
@@ -70,7 +75,7 @@ mod tests {
     /// Its link carries 10 MB a second.
     fn on_a_thin_link(round_trip: Duration) -> Prices {
         let mut prices = Prices::default();
-        assert!(prices.are_worth_it(Tick(1), 1 << 20));
+        assert!(prices.are_worth_it(Tick(1), 1 << 20, 8));
         [3, 1, 9].into_iter().for_each(|times| prices.waited(Tick(1), round_trip * times));
         (0..40).for_each(|_| prices.received(Tick(1), Progress { bytes: 50_000, took: 5 * MS }));
         prices
@@ -79,15 +84,15 @@ mod tests {
     #[test]
     fn the_rest_of_a_block_is_worth_a_thin_link_only_if_that_is_long() {
         let near = on_a_thin_link(MS);
-        assert!(!near.are_worth_it(Tick(1), 500_000) && near.are_worth_it(Tick(1), 50_000));
-        assert!(on_a_thin_link(30 * MS).are_worth_it(Tick(1), 500_000));
+        assert!(!near.are_worth_it(Tick(1), 500_000, 8) && near.are_worth_it(Tick(1), 50_000, 8));
+        assert!(on_a_thin_link(30 * MS).are_worth_it(Tick(1), 500_000, 8));
     }
 
     #[test]
     fn a_link_is_thin_only_until_it_shows_otherwise_or_that_is_long_ago() {
         let mut prices = on_a_thin_link(MS);
-        assert!(prices.are_worth_it(Tick(1) + MEMORY, 500_000));
+        assert!(prices.are_worth_it(Tick(1) + MEMORY, 500_000, 8));
         prices.received(Tick(1), Progress { bytes: 1 << 20, took: MS });
-        assert!(prices.are_worth_it(Tick(1), 500_000));
+        assert!(prices.are_worth_it(Tick(1), 500_000, 8));
     }
 }

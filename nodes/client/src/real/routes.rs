@@ -280,10 +280,10 @@ impl RealRoutes {
             return Ok(reply.map(|reply| Proven::of_reply(read, reply)));
         }
         let (began, extra) = (clock::tick(), read.wanted.len() - read.needed.len());
-        if !read.needed.is_empty() && !self.prices.lock().are_worth_it(began, extra) {
+        if !read.needed.is_empty() && !self.prices.lock().are_worth_it(began, extra, read.saves) {
             read.wanted = read.needed;
         }
-        let round_trip = self.prices.lock().round_trip();
+        let round_trip = self.prices.lock().bid(read.saves);
         let request = Request::Part { read, round_trip, width };
         match self.carry(route, request, Bytes::new()).await? {
             (Reply::Part { sent, hint, .. }, body) => {

@@ -32,7 +32,15 @@ pub async fn stored(op: StoreOp, turns: &Semaphore) -> StoreReply {
 fn read(file: u64, session: SessionId, number: u64, len: u32) -> Request {
     let (file, block) = (Id::ROOT.file(Ino(file)), BlockId { session, token: Token(1), number });
     let (span, is_awaited) = (Span { start: 0, end: len }, len == STRIPE);
-    let read = PartRead { file, block, block_len: BLOCK, needed: span, wanted: span, is_awaited };
+    let read = PartRead {
+        file,
+        block,
+        block_len: BLOCK,
+        needed: span,
+        wanted: span,
+        is_awaited,
+        saves: 0,
+    };
     Request::Part { read, round_trip: Duration::ZERO, width: u8::MAX }
 }
 

@@ -1,7 +1,6 @@
 //! Reads through gateways that send only a part of a block.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_client::{Access, BlockCache, Client, File, Options, Proven, RealHost};
 use baton_protocol::block::{PartRead, Span};
@@ -85,7 +84,6 @@ fn the_rest_of_a_block_comes_in_one_request_once_there_is_room() {
         for tile in [20, 9, 30] {
             expect(&file, &whole, tile * 16 * KIB, 16 * KIB).await;
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
         let file = open(&lavish, cache, "/texture").await;
         for tile in [15, 3, 25, 9] {
             expect(&file, &whole, tile * 16 * KIB, 16 * KIB).await;
