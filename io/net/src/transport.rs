@@ -23,6 +23,9 @@ const PORT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
     fn socket(&mut self) -> &mut Socket;
+
+    /// Lets so many bytes be encrypted before they are written, so that they take one system call and full packets.
+    fn gather_up_to(&mut self, _bytes: usize) {}
 }
 
 /// A TCP stream that can change runtimes from under whatever wraps it.

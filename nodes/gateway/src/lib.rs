@@ -25,6 +25,7 @@ mod cache;
 pub mod delays;
 mod heat;
 mod link;
+mod one_turn;
 mod outbox;
 pub mod pace;
 mod packs;
@@ -184,7 +185,7 @@ impl Gateway {
         usage: &Usage,
         end: impl Future<Output = ()>,
     ) -> Result<(), Error> {
-        link::serve(self, (connection, caller), usage, end).await
+        one_turn::in_one_turn(link::serve(self, (connection, caller), usage, end)).await
     }
 
     /// Whether the store answers anything soon.

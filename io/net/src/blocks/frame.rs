@@ -36,6 +36,7 @@ impl Connection {
     pub fn into_frames(self) -> Result<(FrameReader, FrameWriter), Error> {
         let mut transport = self.into_transport()?;
         transport.socket().read_ahead();
+        transport.gather_up_to(super::FRAME_MAX + HEADER_MAX);
         let (reader, writer) = tokio::io::split(transport);
         Ok((FrameReader(BufReader::with_capacity(BUFFER, reader)), FrameWriter(writer)))
     }

@@ -342,6 +342,10 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
 }
 
 impl Transport for TlsStream<Socket> {
+    fn gather_up_to(&mut self, bytes: usize) {
+        self.get_mut().1.set_buffer_limit(Some(bytes));
+    }
+
     fn socket(&mut self) -> &mut Socket {
         self.get_mut().0
     }
