@@ -46,6 +46,19 @@ So the rest of a mapped file, which saves 15 requests, is cheap, and the rest of
 
 A client now learns how many reads of a block follow a miss, for each length of read (`nodes/client/src/blocks/visits.rs`). It bids a queue of one round trip for every six that it expects to save. Learning by directory lost on paper, since a wave's shot is new to every client.
 
+## What a request costs a gateway
+At full size a gateway's machine was three quarters busy both with 270 MB/s in 1,500 reads a second, and with 115 MB/s in 4,900. A fifth of the process's time was wake-ups.
+
+- A link's loops share one task and pass work by channels, so the task woke itself twice for each read. Tokio takes that for a yield, and wakes another thread each time. `nodes/gateway/src/one_turn.rs` polls it again instead.
+- rustls encrypts 64 KiB before it writes, which is a little more than one large packet. A link for blocks now encrypts a whole frame first.
+
+The two came together. The first can only have saved switches, and the second only writes and packets. Three gateways in `scripts/slice` with free links and a night of 20 s, two runs each in turn on a busy machine:
+
+| | Switches of context | Writes | Packets on loopback | CPU, s |
+|---|--:|--:|--:|--:|
+| Before | 122,000; 129,000 | 254,000; 262,000 | 384,000; 401,000 | 19.7; 18.4 |
+| After | 91,000; 91,000 | 122,000; 134,000 | 280,000; 280,000 | 16.4; 16.7 |
+
 ## Mistakes
 - The checker at first ignored bytes after a proof. The bytes that it gave were true, but a gateway could have pinned 4 MiB of a client's memory with each KiB. A test that offered one part's proof for another found it.
 - The first tests hung for ten minutes on a lock that one assertion took twice.
