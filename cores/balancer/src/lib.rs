@@ -11,7 +11,8 @@
 //! - A whole plan is made at once and carried out a few moves at a time. The next waits until the
 //!   load has been measured afresh.
 //! - No plan is made in a launch wave.
-//! - A slow server is given nothing. It counts as full, and its load as double.
+//! - A slow server is given nothing, and is emptied while the others have room. It counts as full, and its load
+//!   as double.
 //! - What has moved is left alone for a while.
 //!
 //! The one thing that it does ahead of the load is to deal out the cold siblings of what has moved.
@@ -67,6 +68,7 @@ pub struct Balancer {
     reports: BTreeMap<ShardId, (Tick, Report)>,
     heat: Heat,
     waves: Waves,
+    began: Option<Tick>,
     decided: Option<Tick>,
     /// Since when each server has been in need of relief.
     strained: BTreeMap<ShardId, Tick>,
@@ -153,10 +155,24 @@ impl Balancer {
             // They were made under other rules.
             self.planned.clear();
         }
-        let shifts_load = self
-            .in_flight
-            .iter()
-            .any(|(_, wish)| !matches!(wish.reason, Reason::Ahead | Reason::Idle));
+        // To a new balancer everything looks cold and idle. Moves that a slow server drops must leave others room.
+        let has_measured = now - *self.began.get_or_insert(now) >= SUSTAINED;
+        while self.in_flight.len() < most / 2
+            && self.planned.is_empty()
+            && has_measured
+            && !rules.off
+            && let Some(wish) =
+                picture.evacuate(|dir| self.is_clear(dir) && (!is_wave || picture.is_cold(dir)))
+        {
+            picture.apply(&wish);
+            self.in_flight.push((now, wish));
+        }
+        let shifts_load = self.in_flight.iter().any(|(_, wish)| match wish.reason {
+            Reason::Ahead | Reason::Idle => false,
+            // The rise that follows such a move is still a wave.
+            Reason::Imbalance { .. } => !self.slow.contains(&wish.from),
+            _ => true,
+        });
         if shifts_load || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
         } else if !rules.off && !is_wave && now >= self.measuring_until {

@@ -346,3 +346,56 @@ fn a_slow_server_gives_up_even_its_only_hot_directory_and_is_given_nothing() {
     assert!((0..4).all(|server| (farm.load(server) > 0.0) == (server != 1)), "{moves:?}");
     assert_eq!(farm.run(300), []);
 }
+
+/// Each of eight servers has four shots that render and two that are cold. A ninth has the root.
+fn spread_night() -> Farm {
+    let mut farm = Farm::of(9, 1);
+    farm.owners.insert(Id::ROOT, ShardId(8));
+    for number in 0..48 {
+        farm.owners.insert(shot(number), ShardId(number as u16 % 8));
+        farm.heat(shot(number), if number < 32 { 100.0 } else { 0.0 });
+    }
+    assert_eq!(farm.run(30), []);
+    farm
+}
+
+#[test]
+fn a_server_that_turns_slow_is_emptied_before_a_wave_finds_its_cold_shots() {
+    let mut farm = spread_night();
+    farm.rules.pins.insert(shot(2), ShardId(2));
+    farm.balancer.set_slow([ShardId(1), ShardId(2)].into());
+    farm.run(4);
+    let left = Vec::from_iter((0..48).filter(|&it| [1, 2].contains(&farm.owner(shot(it)))));
+    assert_eq!(left, [2]);
+    let cold_at = |server| (32..48).filter(|&it| farm.owner(shot(it)) == server).count();
+    assert!((0..9).all(|server| cold_at(server) <= 3), "the cold shots have gathered");
+
+    // What somebody moves there leaves again.
+    farm.owners.insert(shot(3), ShardId(1));
+    assert_eq!(farm.run(2).len(), 1);
+    assert_eq!(farm.run(300), []);
+}
+
+#[test]
+fn a_slow_server_keeps_what_is_in_use_in_a_wave_and_all_if_the_balancer_is_off() {
+    let mut farm = spread_night();
+    farm.rules.off = true;
+    farm.balancer.set_slow([ShardId(1)].into());
+    assert_eq!(farm.run(10), []);
+
+    farm.rules.off = false;
+    farm.heat(shot(35), 20_000.0);
+    let moved = BTreeSet::from_iter(farm.run(8).iter().map(|it| it.dir));
+    assert_eq!(moved, [shot(33), shot(41)].into());
+}
+
+#[test]
+fn a_slow_server_keeps_its_part_while_the_others_are_busy() {
+    let mut farm = Farm::of(4, 1);
+    for number in 0..7 {
+        farm.owners.insert(shot(number), ShardId(number as u16 % 4));
+        farm.heat(shot(number), 20_000.0);
+    }
+    farm.balancer.set_slow([ShardId(3)].into());
+    assert_eq!(farm.run(120), []);
+}
