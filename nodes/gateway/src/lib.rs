@@ -235,8 +235,8 @@ impl Gateway {
                 }
                 return self.read_stored((file, block), offset, len, may_go_elsewhere).await;
             }
-            Request::Part { read, round_trip, width } => {
-                return self.read_part(read, round_trip, width).await;
+            Request::Part { read, bid, width } => {
+                return self.read_part(read, bid, width).await;
             }
             Request::Pack { pack, offset, len } => {
                 let range = offset as usize..offset as usize + len as usize;

@@ -110,7 +110,7 @@ mod tests {
             is_awaited,
             saves: 0,
         };
-        let request = Request::Part { read, round_trip: Default::default(), width: u8::MAX };
+        let request = Request::Part { read, bid: Default::default(), width: u8::MAX };
         let body = vec![Bytes::from(vec![0; FRAME_MAX * frames / 3]); 3];
         let reply = Reply::Part { sent, wants_echo: false, hint: Default::default(), rest: 0 };
         outbox.push(&request, Parcel { number, reply, body, room: Some(()) });

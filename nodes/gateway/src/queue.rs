@@ -12,10 +12,12 @@ use baton_protocol::Tick;
 
 /// Fewer links than this are no crowd.
 const WITNESSES: usize = 8;
-/// Echoes are asked for no more often, for each size of body.
+/// Echoes are asked for no more often, for each size of body, and half as often where round trips are long.
 const GAP: Duration = Duration::from_millis(1);
 /// The quickest echo counts for between one and two of these.
 const EPOCH: Duration = Duration::from_secs(30);
+/// A queue is taken to stand for so long after an echo, since more is sent meanwhile.
+const HOLD: Duration = Duration::from_millis(5);
 const SMALL_BODY: usize = 64 << 10;
 
 #[derive(Default)]
@@ -48,11 +50,14 @@ struct Gauge {
     epoch_ends: Tick,
     /// When the queue that the echoes have shown has gone, if nothing is added.
     drained: Tick,
+    /// How long that queue was.
+    level: Duration,
 }
 
 impl Queue {
     pub fn delay(&self, now: Tick) -> Delay {
-        let queue = self.gauges.iter().map(|gauge| gauge.drained).fold(now, Tick::max) - now;
+        let left = |gauge: &Gauge| gauge.level.min(gauge.drained.max(now) - now);
+        let queue = self.gauges.iter().map(left).max().unwrap_or_default();
         let idle =
             self.gauges.iter().flat_map(|it| it.quickest).flatten().min().unwrap_or_default();
         Delay { queue, idle }
@@ -61,9 +66,10 @@ impl Queue {
     /// A body of this length is about to be sent. Returns whether it is to ask for an echo.
     pub fn sound(&mut self, now: Tick, len: usize) -> Option<Sounding> {
         let size = usize::from(len > SMALL_BODY) + usize::from(len >= ECHO_AFTER);
+        let gap = (self.delay(now).idle * 2).clamp(GAP, GAP * 2);
         let gauge = &mut self.gauges[size];
         (len > 0 && gauge.next_sounding <= now).then(|| {
-            gauge.next_sounding = now + GAP;
+            gauge.next_sounding = now + gap;
             Sounding { sent: now, size }
         })
     }
@@ -85,7 +91,8 @@ impl Gauge {
         if self.echoes.len() == WITNESSES {
             let lately = self.echoes.iter().map(|(_, took)| *took).fold(took, Duration::min);
             let idle = self.quickest.into_iter().flatten().fold(took, Duration::min);
-            self.drained = now + lately.saturating_sub(idle);
+            self.level = lately.saturating_sub(idle);
+            self.drained = now + self.level + HOLD;
         }
     }
 }
@@ -130,7 +137,7 @@ mod tests {
         for len in [4096, 100 << 10, 1 << 20] {
             let mut site = Site::idle(len);
             assert_eq!(site.echo(0..8, len, 23 * MS), 20 * MS);
-            assert_eq!(site.queue.delay(site.now + 15 * MS).queue, 5 * MS);
+            assert_eq!(site.queue.delay(site.now + HOLD + 15 * MS).queue, 5 * MS);
             assert_eq!(site.echo(8..9, len, 3 * MS), Duration::ZERO);
         }
     }

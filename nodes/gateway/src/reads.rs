@@ -39,12 +39,7 @@ impl Gateway {
         })
     }
 
-    pub(crate) async fn read_part(
-        &self,
-        read: PartRead,
-        round_trip: Duration,
-        width: u8,
-    ) -> Answer {
+    pub(crate) async fn read_part(&self, read: PartRead, bid: Duration, width: u8) -> Answer {
         let PartRead { file, block, block_len, needed, wanted, .. } = read;
         if !read.is_valid() {
             return Err(StoreError::Refused("that is no part of a block".into()));
@@ -54,7 +49,7 @@ impl Gateway {
         let hint = self.load.lock().hint(now, delay.queue, (file, block), needed.len());
         let sent = if is_worth_a_detour(hint, needed.len(), width) {
             Span::default()
-        } else if self.pace.lock().has_room(now, delay, round_trip, (needed.len(), wanted.len())) {
+        } else if self.pace.lock().has_room(now, delay, bid, (needed.len(), wanted.len())) {
             wanted
         } else {
             needed

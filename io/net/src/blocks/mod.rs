@@ -64,9 +64,9 @@ pub enum Request {
     /// A write of the bytes that another block has. The reply is [`Reply::Missing`] if that is missing or damaged.
     Copy { file: Id, block: BlockId, secret: SessionSecret, original: Original },
     /// A part of a block's payload, with its proof. The reply is [`Reply::Part`], or as to a read. The gateway sends
-    /// more than is needed only if its queue is short beside `round_trip`, which is what the client would otherwise wait again.
+    /// more than is needed only if its queue is short beside the `bid`, which is the wait that this would save the client.
     /// The client has chosen among `width` gateways. If the block needs far more, it may get nothing but the hint.
-    Part { read: PartRead, round_trip: Duration, width: u8 },
+    Part { read: PartRead, bid: Duration, width: u8 },
     /// The answer to the call that has this one's number has arrived. It is not answered.
     Echo,
 }

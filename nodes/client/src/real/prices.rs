@@ -8,8 +8,6 @@ use std::time::Duration;
 use baton_net::blocks::Progress;
 use baton_protocol::Tick;
 
-/// A gateway's queue delays all of a task's reads, so it may be only one round trip long for every so many that are saved.
-const SAVED_FOR_ONE: u32 = 6;
 /// Bytes that take less than this are never too dear, so that a busy processor does not pass for a thin link.
 const CHEAP: Duration = Duration::from_millis(10);
 /// A measurement counts for so long.
@@ -31,7 +29,7 @@ pub struct Prices {
 impl Prices {
     /// The queue that it is worth to save so many round trips.
     pub fn bid(&self, saves: u8) -> Duration {
-        self.round_trip() * saves.into() / SAVED_FOR_ONE
+        self.round_trip() * saves.into()
     }
 
     /// Zero while it is unknown, so that a new client takes no queue for granted.
@@ -60,7 +58,7 @@ impl Prices {
 
     /// Whether bytes that are not needed yet would take less time than the round trips that they may save.
     pub fn are_worth_it(&self, now: Tick, bytes: u32, saves: u8) -> bool {
-        let worth = CHEAP.max(self.round_trip() * saves.into()).as_secs_f64();
+        let worth = CHEAP.max(self.bid(saves)).as_secs_f64();
         let is_slow = |(rate, at): &&(f64, Tick)| now - *at < MEMORY && rate * worth < bytes.into();
         self.rates.iter().filter(is_slow).count() < RATES
     }

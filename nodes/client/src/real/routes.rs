@@ -283,8 +283,8 @@ impl RealRoutes {
         if !read.needed.is_empty() && !self.prices.lock().are_worth_it(began, extra, read.saves) {
             read.wanted = read.needed;
         }
-        let round_trip = self.prices.lock().bid(read.saves);
-        let request = Request::Part { read, round_trip, width };
+        let bid = self.prices.lock().bid(read.saves);
+        let request = Request::Part { read, bid, width };
         match self.carry(route, request, Bytes::new()).await? {
             (Reply::Part { sent, hint, .. }, body) => {
                 let now = clock::tick();

@@ -41,7 +41,7 @@ fn read(file: u64, session: SessionId, number: u64, len: u32) -> Request {
         is_awaited,
         saves: 0,
     };
-    Request::Part { read, round_trip: Duration::ZERO, width: u8::MAX }
+    Request::Part { read, bid: Duration::ZERO, width: u8::MAX }
 }
 
 async fn check(link: &BlockLink, request: Request) {

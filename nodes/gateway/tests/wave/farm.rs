@@ -14,11 +14,10 @@ use baton_protocol::{Leases, Tick};
 use baton_router::{Load, NO_DETOUR, RouteId, Router, Step, Tier, Weight, is_worth_a_detour};
 use fastrand::Rng;
 
-const ROUND_TRIP: Duration = Duration::from_micros(3500);
 const FETCH: Duration = Duration::from_millis(10);
 const THINK: Duration = Duration::from_millis(50);
 /// What any answer costs a gateway, in bytes.
-const OVERHEAD: u32 = 12 << 10;
+const OVERHEAD: u32 = 27 << 10;
 const TASKS_OF_A_SHOT: usize = 2000;
 /// How many whole blocks a client keeps.
 const CACHED: usize = 24;
@@ -53,7 +52,8 @@ pub struct Night {
     pub speeds: Vec<f64>,
     /// How often a quarter of the gateways trade their speeds.
     pub trades: Duration,
-    /// Every round trip takes up to so much longer, by chance.
+    pub round_trip: Duration,
+    /// The median of what the network and the clients add to it. That varies by moment, gateway and read.
     pub jitter: Duration,
     /// Tasks a second, and for how long. The last phase is the one that is measured.
     pub phases: Vec<(f64, Duration)>,
@@ -80,6 +80,8 @@ struct Read {
     block: Block,
     needed: u32,
     whole: u32,
+    /// How many more reads the whole block saves.
+    saves: u32,
     pause: Duration,
 }
 
@@ -120,6 +122,11 @@ struct Farm {
     gateways: Vec<Gateway>,
     clients: Vec<Client>,
     outcome: Outcome,
+}
+
+/// About log-normal: the median is 1, one in ten is above 3.6, and one in a hundred above 10.
+fn unsteady(random: &mut Rng) -> f64 {
+    ((0..12).map(|_| random.f64()).sum::<f64>() - 6.0).exp()
 }
 
 impl Outcome {
@@ -192,7 +199,13 @@ impl Farm {
                 let block = (name, if are_shared { 0 } else { shot }, self.popular(among));
                 let (needed, whole) = (kib.0 << 10, kib.1 << 10);
                 let pause = |part| if part == parts { THINK } else { Duration::ZERO };
-                reads.extend((1..=parts).map(|it| Read { block, needed, whole, pause: pause(it) }));
+                reads.extend((1..=parts).map(|it| Read {
+                    block,
+                    needed,
+                    whole,
+                    saves: parts - 1,
+                    pause: pause(it),
+                }));
             }
         }
         let client = self.random.usize(..self.clients.len());
@@ -268,15 +281,23 @@ impl Farm {
         let (sent, ready) = if is_worth_a_detour(hint, needed, width) {
             (0, now)
         } else {
-            let has_room = gateway.pace.has_room(now, delay, ROUND_TRIP, (needed, whole));
+            let has_room = gateway.pace.has_room(
+                now,
+                delay,
+                self.night.round_trip * read.saves,
+                (needed, whole),
+            );
             let fetched = self.outcome.fetched.entry(block).or_default();
             (if has_room { whole } else { needed }, *fetched.entry(number).or_insert(now + FETCH))
         };
         let speed = self.night.speeds[number] * 1e6;
         let takes = |bytes: u32| Duration::from_secs_f64(f64::from(bytes + OVERHEAD) / speed);
+        let moment =
+            unsteady(&mut Rng::with_seed((now.0 / 50_000_000) << 8 | number as u64)).sqrt();
         let begins = gateway.free.max(now);
         gateway.free = begins + takes(sent);
-        let round_trip = ROUND_TRIP + self.night.jitter.mul_f64(self.random.f64());
+        let round_trip =
+            self.night.round_trip + self.night.jitter.mul_f64(unsteady(&mut self.random) * moment);
         if ready <= now
             && let Some(sounding) = gateway.queue.sound(now, sent as usize)
         {

@@ -18,7 +18,8 @@ fn wave(speeds: &[f64], seed: u64) -> Night {
         clients_heed_hints: true,
         speeds: speeds.to_vec(),
         trades: Duration::MAX,
-        jitter: 3 * MS,
+        round_trip: 2 * MS,
+        jitter: MS * 3 / 2,
         phases: vec![(rate, 3 * SECOND), (5.0 * rate, 3 * SECOND)],
         seed,
     }
@@ -32,16 +33,18 @@ fn uneven(gateways: usize) -> Vec<f64> {
 fn whole_blocks_for_a_crowd_make_no_long_queue() {
     for seed in 1..=3 {
         let outcome = wave(&[380.0; 3], seed).play();
-        // A task that got only what it needs would wait for 104 round trips of 5 ms.
+        // A task that got only what it needs would wait for 104 round trips of 4.5 ms.
         assert!(outcome.wait(50) < 300 * MS, "{:?}", outcome.wait(50));
         assert!(outcome.wait(99) < 700 * MS, "{:?}", outcome.wait(99));
     }
 }
 
 #[test]
-fn gateways_that_have_room_send_whole_blocks_although_echoes_are_unsteady() {
+fn gateways_that_have_room_send_whole_blocks_although_the_network_is_unsteady() {
     for seed in 1..=3 {
-        let outcome = Night { jitter: 10 * MS, ..wave(&[3000.0; 3], seed) }.play();
+        let mut night = Night { round_trip: MS, jitter: 4 * MS, ..wave(&[3000.0; 3], seed) };
+        night.phases.push(night.phases[1]);
+        let outcome = night.play();
         assert!(outcome.reads < 15 * outcome.tasks(), "{}", outcome.reads / outcome.tasks());
     }
 }
@@ -77,7 +80,7 @@ fn a_wave_goes_round_slow_gateways_and_few_fetch_each_block() {
 
 #[test]
 fn a_quiet_farm_fetches_each_block_once() {
-    let night = Night { phases: vec![(20.0, 20 * SECOND)], jitter: MS, ..wave(&[380.0; 8], 1) };
+    let night = Night { phases: vec![(20.0, 20 * SECOND)], jitter: MS / 3, ..wave(&[380.0; 8], 1) };
     let (mean, _) = night.play().fetches();
     assert!(mean < 1.1, "{mean}");
 }
