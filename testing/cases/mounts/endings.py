@@ -86,7 +86,7 @@ def restart_loses_the_stores_of_a_neighbours_mappers(c):
     return lost_stores(c, first, made)
 
 
-@case(*ONE_SERVER, "--write-lease", "600s", bug="L4368", fails="sometimes")
+@case(*ONE_SERVER, "--write-lease", "600s", bug="L4368")
 def crash_loses_the_stores_of_a_slow_neighbours_mappers(c):
     """The mount that expires gets only a moment every three seconds, until it has begun to collect them."""
     first, second, node = node_with_two_mounts(c)
@@ -99,6 +99,23 @@ def crash_loses_the_stores_of_a_slow_neighbours_mappers(c):
     assert wait_until(lambda: c.times_logged("first", "expired"), 90)
     [(os.kill(it, signal.SIGKILL), os.waitpid(it, 0)) for it in pids], error_of(os.close, lock), run("sync", "-f", first)
     return lost_stores(c, first, made)
+
+
+@case(*ONE_SERVER, "--write-lease", "600s", bug="L4368")
+def crash_loses_the_stores_of_a_neighbour_that_fill_its_buffer(c):
+    first, second, node = node_with_two_mounts(c)
+    size, piece = 400 << 20, 1 << 20
+    put(c.b + "/cache", b""), os.truncate(c.b + "/cache", size)
+    lock = locked(second)
+    put(first + "/texture", FRAME)
+    pages = mmap.mmap(os.open(first + "/cache", os.O_RDWR), 0)
+    for at in range(0, size, piece):
+        pages[at : at + piece] = b"x" * piece
+    node.kill(), node.wait()
+    assert wait_until(lambda: c.times_logged("first", "expired"), 90)
+    error_of(os.close, lock), run("sync", "-f", first)
+    if lost := size - get(c.b + "/cache").count(b"x"):
+        return f"{lost} bytes of the stores into a mapping are lost"
 
 
 def status_of_a_stop_beside_a_replacement(c, meanwhile):
