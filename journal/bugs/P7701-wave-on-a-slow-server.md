@@ -11,7 +11,7 @@ We first took it for the shard of the assets, which was 86% busy then. That one 
 **Fix.** A slow server is emptied, of cold subtrees too, whoever has put them there. Only pins hold. A subtree goes only to a server that is not busy with it, so a full cluster keeps the use of its slow servers. In a wave only cold ones move.
 Cold ones weigh nothing, so they go to the server with the fewest. In three nights, 13 of 72 servers fell below half speed for 5 s or more, and the worst stayed there for 20 to 80 s, so the moves are in time.
 
-Our first version moved a full server's load at the balancer's start, when all looks cold. It now waits 4 s.
+Our first version moved a full server's load at the balancer's start, when all looks cold. It now waits 4 s. The second sent every cold shot to the owner of `shots`, where each merged into its parent and was no longer counted.
 
 **Cost.** One more move for each subtree of a server that turns slow, and `baton move` to such a server does not last. The wire is unchanged, so these moves are reported as any other for balance. A server that turns slow within a wave still holds its job up.
 

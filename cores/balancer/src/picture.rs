@@ -90,7 +90,7 @@ impl<'a> Picture<'a> {
     /// The next subtree of a slow server for which a fast one has room.
     ///
     /// A cold one goes too, since it may be the next wave's, and then it is too late to move it. Such ones weigh
-    /// nothing, so they are spread by their number.
+    /// nothing, so they are spread by their number. At its parent's owner one would merge, and count no more.
     pub fn evacuate(&self, may_move: impl Fn(Id) -> bool) -> Option<Move> {
         let cold_at = |server| {
             self.owners.iter().filter(|&(&dir, &at)| at == server && self.is_cold(dir)).count()
@@ -99,9 +99,10 @@ impl<'a> Picture<'a> {
             let server = *self.hosts.get(&from).filter(|it| self.slow.contains(it))?;
             (may_move(dir) && !self.is_tied(dir)).then_some(())?;
             let load = self.subtrees_of(server).get(&dir).copied().unwrap_or(0.0);
+            let above = dir.birthplace().and_then(|parent| self.owner(parent));
             let has_room = |to: &ShardId| self.load(*to) + load < self.rules.busy();
             let to = self.fast_importers().filter(has_room).min_by_key(|&to| {
-                let rivals = if self.is_cold(dir) { cold_at(to) } else { 0 };
+                let rivals = self.is_cold(dir).then(|| (Some(to) == above, cold_at(to)));
                 (self.avoided.contains(&to), rivals, self.load(to) as u64)
             })?;
             let (exporter, importer) = (self.load(server) / SLOWNESS, self.load(to));
