@@ -157,11 +157,12 @@ mod tests {
     }
 
     #[test]
-    fn a_full_gateway_near_its_clients_sends_little_more_than_they_need_and_no_guess() {
+    fn a_full_gateway_near_its_clients_sends_little_more_than_they_need_and_guesses_last() {
         let (mut pace, idle) = (Pace { best_rate: 4000e6, ..Pace::default() }, MS / 10);
         sent(&mut pace, 0, 10 * MS, idle);
         let (read, guessed) = sent(&mut pace, 1, Duration::ZERO, idle);
-        assert!((100..1000).contains(&read) && guessed == 0, "{read}, {guessed}");
+        // The first guess finds nothing ahead of it.
+        assert!((100..1000).contains(&read) && guessed == 1, "{read}, {guessed}");
         assert_eq!(sent(&mut pace, 20, Duration::ZERO, idle), (10_000, 10_000));
     }
 }
