@@ -149,6 +149,14 @@ impl Host for AilingHost {
         self.real.upload(upload)
     }
 
+    fn dial_early(&self) {
+        self.real.dial_early();
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.real.shards()
+    }
+
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
         self.real.space()
     }
