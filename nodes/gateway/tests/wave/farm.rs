@@ -150,10 +150,13 @@ impl Night {
         let (mut farm, mut tasks, mut due) = (Farm::new(self), Vec::new(), BinaryHeap::new());
         let (mut begins, mut traded) = (Tick(1), Tick(1));
         for (phase, &(rate, length)) in self.phases.iter().enumerate() {
-            for _ in 0..(rate * length.as_secs_f64()) as usize {
-                due.push(Reverse((begins + length.mul_f64(farm.random.f64()), tasks.len())));
-                tasks
-                    .push(farm.task(tasks.len() / TASKS_OF_A_SHOT, phase + 1 == self.phases.len()));
+            let count = (rate * length.as_secs_f64()) as usize;
+            let mut delays = Vec::from_iter((0..count).map(|_| length.mul_f64(farm.random.f64())));
+            delays.sort();
+            for delay in delays {
+                due.push(Reverse((begins + delay, tasks.len())));
+                let is_measured = phase + 1 == self.phases.len();
+                tasks.push(farm.task(tasks.len() / TASKS_OF_A_SHOT, is_measured));
             }
             begins = begins + length;
         }
