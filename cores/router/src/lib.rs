@@ -33,7 +33,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub use crate::bandwidth::Direction;
 use crate::bandwidth::{Gauge, Sample};
 pub use crate::hedging::Hedging;
-pub use crate::load::{Load, NO_DETOUR, is_worth_a_detour};
+pub use crate::load::{Load, NO_DETOUR, READ_COST, is_worth_a_detour};
 use crate::spread::Spread;
 
 /// A gateway that has been silent for this long is passed over. Probes go out after half of it.

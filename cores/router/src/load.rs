@@ -12,21 +12,21 @@ use baton_protocol::block::Hint;
 /// The width of a request that must be served where it is.
 pub const NO_DETOUR: u8 = u8::MAX;
 
-/// A block's heat is the bytes that readers have needed of it here in about this time.
+/// A block's heat is the bytes that its readers have cost here in about this time.
 const COOLING: Duration = Duration::from_secs(1);
 const COOLING_STEP: Duration = Duration::from_millis(100);
 /// Less heat is not worth a fetch by more gateways.
 const HOT: f64 = (48 << 20) as f64;
 /// Among fewer, all may well be slow.
-const WIDTH_MIN: f64 = 4.0;
+const WIDTH_MIN: f64 = 3.0;
 /// So much more heat earns a block one more gateway.
 const HEAT_OF_ONE: f64 = (32 << 20) as f64;
 /// Beyond this all are forgotten, and a hot one is soon found again.
 const BLOCKS_MAX: usize = 1 << 16;
 /// A read costs a gateway about as much as sending this many more bytes.
-const READ_COST: u32 = 16 << 10;
+pub const READ_COST: u32 = 27 << 10;
 /// To send less than this costs hardly more than to send the client away.
-const WORTH_A_DETOUR: u32 = 32 << 10;
+const WORTH_A_DETOUR: u32 = 64 << 10;
 /// The queue is averaged over about this long.
 const SMOOTHING: Duration = Duration::from_millis(300);
 /// One stall must not drive clients away for long.
@@ -48,8 +48,8 @@ impl<K> Default for Load<K> {
 }
 
 impl<K: Ord> Load<K> {
-    /// Counts a read that needs so many bytes, and finds a queue that is `delay` long.
-    pub fn hint(&mut self, now: Tick, delay: Duration, block: K, needed: u32) -> Hint {
+    /// For a read that finds a queue that is `delay` long.
+    pub fn hint(&mut self, now: Tick, delay: Duration, block: &K) -> Hint {
         let kept = share_left(&mut self.averaged, now, SMOOTHING);
         self.queue = self.queue.mul_f64(kept) + delay.min(QUEUE_MAX).mul_f64(1.0 - kept);
         if now >= self.cooled + COOLING_STEP {
@@ -61,10 +61,14 @@ impl<K: Ord> Load<K> {
         } else if self.heat.len() >= BLOCKS_MAX {
             self.heat.clear();
         }
-        let heat = self.heat.entry(block).or_default();
+        let heat = self.heat.get(block).unwrap_or(&0.0);
         let width = if *heat < HOT { 1 } else { (WIDTH_MIN + (*heat - HOT) / HEAT_OF_ONE) as u8 };
-        *heat += f64::from(needed) + f64::from(READ_COST);
         Hint { queue_micros: self.queue.as_micros() as u32, width }
+    }
+
+    /// Counts a read for which so many bytes are sent, here or after a detour.
+    pub fn count(&mut self, block: K, bytes: u32) {
+        *self.heat.entry(block).or_default() += f64::from(bytes) + f64::from(READ_COST);
     }
 }
 

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use baton_protocol::Tick;
+use baton_router::READ_COST;
 
 use crate::queue::Delay;
 
@@ -29,8 +30,6 @@ const TARGET_MIN: Duration = Duration::from_micros(300);
 /// A client's extras may wait for as long as it bids, within these bounds.
 const PATIENCE_MIN: Duration = Duration::from_millis(1);
 const PATIENCE_MAX: Duration = Duration::from_millis(20);
-/// A request costs a gateway about as much as so many bytes.
-const READ_COST: u32 = 27 << 10;
 /// Noise is learnt in about this time, which is long beside a queue that is only draining.
 const NOISE_LEARNT: Duration = Duration::from_millis(500);
 const NOISE_FORGOTTEN: Duration = Duration::from_secs(30);

@@ -46,7 +46,7 @@ impl Gateway {
         }
         let now = clock::tick();
         let delay = self.queue.lock().delay(now);
-        let hint = self.load.lock().hint(now, delay.queue, (file, block), needed.len());
+        let hint = self.load.lock().hint(now, delay.queue, &(file, block));
         let sent = if is_worth_a_detour(hint, needed.len(), width) {
             Span::default()
         } else if self.pace.lock().has_room(now, delay, bid, (needed.len(), wanted.len())) {
@@ -54,6 +54,7 @@ impl Gateway {
         } else {
             needed
         };
+        self.load.lock().count((file, block), sent.len().max(needed.len()));
         let reply = Reply::Part { sent, wants_echo: false, hint, rest: 0 };
         if sent.is_empty() {
             return Ok((reply, Vec::new()));

@@ -280,7 +280,7 @@ impl Farm {
             gateway.queue.echoed(at, link, sounding);
         }
         let delay = gateway.queue.delay(now);
-        let hint = gateway.load.hint(now, delay.queue, block, needed);
+        let hint = gateway.load.hint(now, delay.queue, &block);
         let (sent, ready) = if is_worth_a_detour(hint, needed, width) {
             (0, now)
         } else {
@@ -293,6 +293,7 @@ impl Farm {
             let fetched = self.outcome.fetched.entry(block).or_default();
             (if has_room { whole } else { needed }, *fetched.entry(number).or_insert(now + FETCH))
         };
+        gateway.load.count(block, sent.max(needed));
         let speed = self.night.speeds[number] * 1e6;
         let takes = |bytes: u32| Duration::from_secs_f64(f64::from(bytes + OVERHEAD) / speed);
         let moment =
