@@ -18,7 +18,7 @@ Before a mount lets a marked process open a file for writing, it sends its devic
 | Have the mount signal the process whose number is in the mark | Any user could have root signal anybody |
 
 ## Cost
-Each `open` for writing reads one file of `/proc`. A task that writes on a mount outside its directory now waits for that one too, and keeps it busy. One that writes on a mount which only its own namespace has gets 75.
+Each `open` for writing reads one file of `/proc`, which took 15 µs from Python. We have not timed it through a mount. A task that writes on a mount outside its directory now waits for that one too, and keeps it busy. One that writes on a mount which only its own namespace has gets 75.
 
 ## What is left
 The mark does not reach a mount of 0.3.0 or one in another network namespace. It is lost under a hard limit on locks, or if the task resets its limits, as `sudo` can. Those keep the old protection, by paths.
