@@ -143,6 +143,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Packs](packs.md) | Whole trees in one reply, and quiet directories from gateways |
 | [Cold mounts](cold-mounts.md) | What to fetch ahead, and what pays for it |
 | [Hot blocks](hot-blocks.md) | Spreading one over all gateways |
+| [Spreading by load](spreading-by-load.md) | Hints from gateways, and the pace of whole blocks |
 | [Socket threads](socket-threads.md) | Two ways to take sockets off a shard's thread |
 | [Waves of handshakes](handshake-waves.md) | Why thousands of callers kept each other out |
 | [Idle mounts](idle-mounts.md) | What woke them |

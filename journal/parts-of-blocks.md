@@ -44,7 +44,7 @@ What is not needed was four to six times what is. So fewer bytes in all are not 
 On real machines, with two gateways for the load of four, a build that never sent more than was needed cut a task's bytes from 4.0 MB to 1.35, and raised its requests from 20 to 85. The gateways' processor time hardly fell: **a request costs 85 µs there, which is what 27 kB cost.**
 So the rest of a mapped file, which saves 15 requests, is cheap, and the rest of a texture, which saves 3, is dear. The first pace treated them alike.
 
-A client now learns how many reads of a block follow a miss, for each length of read (`nodes/client/src/blocks/visits.rs`). It bids a queue of one round trip for every six that it expects to save. Learning by directory lost on paper, since a wave's shot is new to every client.
+A client now learns how many reads of a block follow a miss, for each length of read (`nodes/client/src/blocks/visits.rs`). It bid a queue of one round trip for every six that it expects to save, and [since the run at full size](spreading-by-load.md#the-pace) bids all of them. Learning by directory lost on paper, since a wave's shot is new to every client.
 
 ## What a request costs a gateway
 At full size a gateway's machine was three quarters busy both with 270 MB/s in 1,500 reads a second, and with 115 MB/s in 4,900. A fifth of the process's time was wake-ups.

@@ -99,7 +99,7 @@ fn a_block_that_all_read_whole_is_spread_as_widely_as_it_needs_for_one_detour_ea
 }
 
 #[test]
-#[ignore = "it only prints the table of journal/spreading-by-load.md"]
+#[ignore = "it only prints the waits of a whole farm"]
 fn table() {
     for (name, speeds) in [("even", vec![380.0; 48]), ("uneven", uneven(48))] {
         for (clients_heed_hints, seed) in
