@@ -11,7 +11,7 @@ The model changed as the farm taught us, so they compare only within one table. 
 Every part comes with a **hint**: the gateway's mean queue over 300 ms, and among how many gateways the block should be spread.
 
 - A block has two gateways. A client leaves for the second with a chance that grows with the ratio of their queues: half at two, and all at four. The draw is fixed for each client and block, so a client stays where it is.
-- A block is hot at 48 MiB in about a second. It then has three equal gateways, and one more for each further 32 MiB. A client remembers that for 30 s, so it does not go back to the first in its next task.
+- A block is hot at 48 MiB in about a second. It then has four equal gateways, and one more for each further 32 MiB. A client remembers that for 30 s, so it does not go back to the first in its next task.
 - A small read is always served, and its hint steers the next. Only a read of 64 KiB or more is sent on, and only once.
 - Uploads choose in the same way, by what reads have heard. Overdrafts do not, since [they must all meet](busy-gateways.md#overdrafts).
 
@@ -35,7 +35,8 @@ Every part comes with a **hint**: the gateway's mean queue over 300 ms, and amon
 | Gossip of loads among gateways, or carried by clients | Not built. It would help only each first read |
 
 At first only the needed bytes counted as heat. Once mappings came whole, a job's most popular cache could then draw a gigabyte from one gateway and hardly count as hot. With a dearer request, counting all took the model from 957; 2,037 and 792; 2,205 to 754; 1,862 and 651; 1,954.
-Four gateways at the least would give about 550; 1,400. Then 7 of 16 gateways fetch the hottest block, where the test allows 6, so we took three.
+That was with three gateways at the least. Four give 550; 1,356 and 674; 1,891, or about 550; 1,400 if a request counts as 48 KiB. We took four, since the store has room for it.
+The test had allowed 6 of 16 gateways to fetch the hottest block, and with that one more it allows 7.
 
 **On real machines** the store was read 12 to 14 kB for a task in a wave at full size, against 56 to 63. Of two gateways, the one whose host took much of its time sent a third of the other's bytes.
 With three gateways in `slice`, steering gains nothing by itself (below), because the pace already gives a slow one less. We have no run at full size with the pace and without steering.

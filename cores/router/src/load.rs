@@ -18,7 +18,7 @@ const COOLING_STEP: Duration = Duration::from_millis(100);
 /// Less heat is not worth a fetch by more gateways.
 const HOT: f64 = (48 << 20) as f64;
 /// Among fewer, all may well be slow.
-const WIDTH_MIN: f64 = 3.0;
+const WIDTH_MIN: f64 = 4.0;
 /// So much more heat earns a block one more gateway.
 const HEAT_OF_ONE: f64 = (32 << 20) as f64;
 /// Beyond this all are forgotten, and a hot one is soon found again.

@@ -73,7 +73,8 @@ fn a_wave_goes_round_slow_gateways_and_few_fetch_each_block() {
             [heeded.wait(99), by_rank.wait(99)]
         );
         let (mean, most) = heeded.fetches();
-        assert!(mean < 2.5 && most <= 6, "{mean}, {most}");
+        // A hot block has four gateways, and the hottest here earns three more.
+        assert!(mean < 2.5 && most <= 4 + 3, "{mean}, {most}");
         assert!(heeded.detours * 10 < heeded.tasks(), "{}", heeded.detours);
     }
 }
