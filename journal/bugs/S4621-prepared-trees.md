@@ -28,6 +28,6 @@ A link to any other file is kept, as `rsync` keeps it, even if that file has tak
 | A read lease as a probe for writers | It needs ownership, fails on NFS, and can give a writer's `open` an error |
 | Read twice only if the ctime is recent | A page of a tmpfs stays dirty for ever |
 
-The cost is that second reading. It comes from the page cache, unless the file is too large for that.
+The cost is that second reading. It comes from the page cache, unless the file is too large for that. With this fix and the next, 800 MiB in eight cached files took 0.70 to 0.77 s to import, against 0.58 to 0.61 s, and 20,000 small files no longer than before. Those are three runs in turn, on four cores of a busy machine, into a directory store on a tmpfs.
 
 **W4629: `restore --replace --checksum` did not mend a lost block that a gateway still cached.** `Copier::has` read as any client does. The rule is that only the store can vouch for a copy. The client that makes copies now has `reads_afresh`, so the same holds for reading a new copy back, and for going on in an unfinished one. The source of a `clone` has another client, and is still read through the caches, so a gateway's last copy of a block can mend it. The cost is that the store serves all of those reads.

@@ -104,3 +104,17 @@ These are the known costs of [a shut gate](../read-gate.md), which today are pai
 A new round on the wire could mend point 3. The two errors and the slower turns would then be left for files that are open on two mounts. A catch-up in the background could end the cost beside a `tmpfile` that is no longer written. We built neither.
 
 We took the fix back. It gives errors to programs that work today, to order two reads against a write that has not returned, which no promise does.
+
+## The two further steps, built (U7)
+[This patch](../scripts/gate-for-running-writes.patch) adds both to that fix. A write shuts its file's gate only if it lengthens the file and the shard has said that the file is open elsewhere, and a catch-up in the background opens the gate after it.
+The first stands in for the round on the wire. It hears of an open too late to be sound, but gates no more than that round would, so a sound fix costs at least as much.
+
+| | Today | With the patch |
+|---|---|---|
+| The three cases of U7, one run each | Two fail | All pass |
+| The holder of a write lease reads what it has written, with no other mount in sight | Works | Works, where the first fix failed |
+| The same, while another mount has the file open | Works | **`EPERM`** at the second line, in 3 runs of 3 |
+| It reads what another mount has appended and synced | Works | **`EPERM`** at the first line, in 3 runs of 3 |
+
+The writer's own gate could open before its answer, which would mend the third row for one thread. The last row cannot be mended: the reader's kernel hears of the next write only after others can read it, so its gate must stay shut for as long as the other mount may write. And Linux breaks the lease to ask us.
+So the patch is not kept. The last three rows are the cases in `sizes/leases.py`, which any later attempt must pass.

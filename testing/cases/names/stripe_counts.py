@@ -36,3 +36,9 @@ def striped_directory_shows_only_link_counts_that_it_has_had(c):
 def so_it_does_with_its_stripes_on_several_servers(c):
     """The long lease lets a pause outlast the stalls of a busy machine."""
     return count_beside_changes(c, *crowded(c), "200", 100)
+
+
+@case(bug="W3106", fails="sometimes")
+def so_it_does_to_a_mount_that_is_too_slow_for_a_pause(c):
+    """It passes if the stripes' counts happen to stand still for two rounds."""
+    return count_beside_changes(c, *crowded(c), "5", 3)
