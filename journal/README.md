@@ -117,7 +117,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Hop by hop](hops.md) | Where a change and a task wait, and how near the floor they are |
 | [The read path](read-path.md) | A directory's times on demand, and the requests that truth needs |
 | [First writes](first-writes.md) | What a new file waits for |
-| [The kernel's read-ahead](kernel-read-ahead.md) | How a mount declines what Linux guesses around a fault |
+| [The kernel's read-ahead](kernel-read-ahead.md) | Declining what Linux guesses around a fault, and why that is out again |
 | [The order of reads](order-of-reads.md) | How a tile passes a stream |
 | [Guesses in a crowd](guesses-in-a-crowd.md) | Why gateways sent ten times what tasks read |
 | [Parts of blocks](parts-of-blocks.md) | Proofs of any KiB, and who decides whether a read gets more than it needs |

@@ -28,7 +28,7 @@ Read-ahead now counts as overtaken only after its link has had time to carry 128
 
 ## The times
 `473f4427` and this change ran in turn on an idle machine with 32 cores, with TLS and two gateways: `MIB=2048 journal/scripts/streams`, and a cold night of 12 s through four mounts on a directory.
-The second build also has [parts of blocks](parts-of-blocks.md) without their pace, the budget for streams, and [declined guesses](kernel-read-ahead.md).
+The second build also has [parts of blocks](parts-of-blocks.md) without their pace, the budget for streams, and [declined guesses](kernel-read-ahead.md), which have since gone.
 
 | | Before | After |
 |---|---|---|
@@ -44,7 +44,29 @@ The second build also has [parts of blocks](parts-of-blocks.md) without their pa
 
 Only the tile beside a stream and the bytes of twenty differ by more than the runs do. With one gateway on a busy machine, the budget alone left that tile at 136 ms, so its gain is the order's.
 
+`a179160b`, which also has the pace and the spreading of reads, then ran in the same way. The host held up its last run.
+
+| | `473f4427` | `a179160b` |
+|---|---|---|
+| One stream; mapped, s | 3.56, 2.29, 2.39; 3.30, 2.00, 2.13 | 2.13, 2.38, 2.36; 2.17, 2.22, 2.09 |
+| Three; twenty | 5.09, 3.20, 3.48; 4.57, 5.77, 3.04 | 3.76, 3.66, 4.08; 4.01, 3.49, 3.71 |
+| A tile beside a stream, p50 in ms | 65, 55, 61 | 6.8, 6.7, 6.3 |
+| The cold night: p50; p99, ms | 105, 93, 113; 232, 200, 205 | 115, 117, 172; 249, 261, 705 |
+| `mounts-in-a-crowd 120 14`: MB sent | 2,136, 2,153, 2,153 | 1,031, 1,014, 1,028 |
+| Its p50; p99 | 3,834, 3,883, 3,785; 10,289, 9,568, 9,830 | 272, 285, 301; 852, 872, 836 |
+
+**Three streams may be up to a tenth slower,** and the cold night looked so too. So one build ran seven times in turn with and without [its switches](scripts/order-switches.patch), which leave only the budget.
+The night's p50 was 100 ms with the order (96 to 113) and 107 without (91 to 110), so the order does not slow it. Three streams of 1 GiB took 2.91 s (2.50 to 3.25) and 2.70 (2.29 to 3.58).
+
+## Each part by itself
+A tile beside a stream, with one gateway of 120 MB/s, in one run each on a busy machine.
+
+| | All | No lanes | No frames | No bound on unsent bytes | None |
+|---|--:|--:|--:|--:|--:|
+| p50; longest, ms | 6.9; 17 | 13; 41 | 29; 40 | 31; 53 | 136; 558 |
+
 ## What is left
-- **A tile still waits 5 ms for any stream of its gateway.** That queue is the kernel's, below all sockets. Our cap has one first-in, first-out queue, as a switch has.
+- **A tile still waits 4 to 5 ms for each link that streams from its gateway.** Beside eight mounts' streams it took 32 ms, and 33 before. That queue is the kernel's, below all sockets, and our cap keeps it in order of arrival, as a switch does.
+  A fair queue on the gateway's card should end it, but this kernel has none to try. The gateway could also hold read-ahead back by its pace. We did not build that, since late echoes of starved clients would then halve every stream.
 - **The gateway's store has one line for all reads of blocks,** 32 to 128 wide. We have not measured a store that is slow enough to fill it.
 - A gateway of wire 20 has one lane for reads, as before.

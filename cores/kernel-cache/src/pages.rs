@@ -8,7 +8,6 @@ use std::ops::{Range, RangeInclusive};
 use baton_protocol::{Inode, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::declined::Declined;
 use crate::in_hand::{InHand, Transit};
 use crate::residue::Residue;
 use crate::size::Size;
@@ -39,8 +38,6 @@ pub struct Pages {
     busy: [u32; 6],
     #[serde(skip)]
     pub in_hand: InHand,
-    #[serde(skip)]
-    pub declined: Declined,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
     /// Counts the requests that have filled pages, and how many of those came before a drop of all pages.
@@ -269,9 +266,6 @@ impl Pages {
         self.handles = self.handles.saturating_sub(1);
         self.expects_stores &= self.handles > 0;
         self.is_copied &= self.handles > 0;
-        if self.handles == 0 {
-            self.declined.closed();
-        }
         if let Some((answer, _)) = self.size.marked().filter(|_| self.handles == 0) {
             self.size.looked_for(answer, false);
         }

@@ -6,7 +6,7 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "node_id", "timing", "size", "in_hand", "residue", "declined", "pages", "burden", "originals", "read_gate",
+        "node_id", "timing", "size", "in_hand", "residue", "pages", "burden", "originals", "read_gate",
         "places", "unrest", "renewal", "name_gate", "errands", "recall", "ledger", "duties",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);

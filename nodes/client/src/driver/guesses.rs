@@ -32,7 +32,7 @@ const SLOW: Duration = Duration::from_millis(50);
 const CHEAP_BYTES_PER_MICROSECOND: u64 = 400;
 
 impl Driver {
-    pub fn is_crowded(&self) -> bool {
+    fn is_crowded(&self) -> bool {
         let is_crowded = self.host.is_crowded();
         if is_crowded {
             self.blocks.credit.hear_of_a_crowd(self.host.now());

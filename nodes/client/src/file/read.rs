@@ -81,16 +81,6 @@ impl File {
         }
     }
 
-    /// Whether a gateway has just said that it has no bandwidth to spare.
-    pub fn is_in_a_crowd(&self) -> bool {
-        self.client.driver().is_crowded()
-    }
-
-    /// Whether none has said so for some minutes.
-    pub fn has_bandwidth_to_spare(&self) -> bool {
-        self.client.driver().has_bandwidth_to_spare()
-    }
-
     /// It may end before `range` does, and is empty only at the end of the file.
     pub(crate) async fn excerpt(&self, range: Range<u64>) -> Result<Excerpt> {
         let View { range, extents, .. } = self.view(range, false).await?;

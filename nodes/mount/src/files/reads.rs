@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use baton_client::Attr;
 use baton_fuse::{Caller, Errno, HandleId, NodeId};
@@ -29,7 +28,6 @@ impl Files {
         inode: &Inode,
     ) -> Result<()> {
         let open = self.get(handle)?;
-        open.has_been_read.store(true, Relaxed);
         if open.is_writable() {
             *open.sought_end.lock() = Some(inode.size);
         } else if !caller.is_the_mount()
@@ -71,7 +69,6 @@ impl Files {
         thread: u32,
     ) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
-        self.decline_if_a_dear_guess(open, asked.clone())?;
         let turn = self.caches.transfer((node, Transit::Fetch), asked.clone());
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone(), thread), false);
