@@ -18,6 +18,13 @@ const DEMANDS_MAX: usize = 1 << 15;
 /// Data that nobody has asked for yet must not fill the link on which leases are renewed.
 const GUESSED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const GUESSED_AHEAD: Duration = Duration::from_secs(1);
+/// Twenty times what it takes to encode a byte. So the listings of a directory whose files keep changing take a
+/// twentieth of the thread, unless somebody needs them.
+const REST_PER_BYTE: Duration = Duration::from_nanos(300);
+/// A shorter one costs little more than the request does.
+const DEAR_BYTES: usize = 16 << 10;
+/// What has been read of a directory that turns out to be too large.
+const TOO_LARGE_BYTES: usize = 128 << 10;
 
 pub(super) struct Encoded {
     pub bytes: Bytes,
@@ -69,6 +76,8 @@ pub struct Listings {
     /// `None` for a directory that is too large.
     by_dir: BTreeMap<Id, (Tick, Option<Encoded>)>,
     bytes: usize,
+    /// Until when each long one is not worth encoding again, and whether a change has spoilt it.
+    rests: FxHashMap<Id, (Tick, bool)>,
     demands: FxHashMap<Id, Demand>,
     /// When the guesses so far will have been sent, at the rate that they are allowed.
     guessed_until: Tick,
@@ -93,6 +102,20 @@ impl Listings {
         self.by_dir.insert(dir, (now, encoded));
     }
 
+    /// For one that has just been kept, with the bytes that follow it in its pack.
+    pub(super) fn charge_encoding(&mut self, dir: Id, packed: usize, now: Tick) {
+        let bytes =
+            packed + self.by_dir[&dir].1.as_ref().map_or(TOO_LARGE_BYTES, |it| it.bytes.len());
+        if bytes >= DEAR_BYTES {
+            self.rests.insert(dir, (now + REST_PER_BYTE * bytes as u32, false));
+        }
+    }
+
+    /// Whether a change has spoilt a long listing soon after it was encoded, as among a job's open logs.
+    pub(super) fn is_dear(&self, dir: Id, now: Tick) -> bool {
+        self.rests.get(&dir).is_some_and(|&(until, is_spoilt)| is_spoilt && now < until)
+    }
+
     /// Without `may_begin`, only of a directory that has been asked for or guessed lately.
     pub(super) fn demand(&mut self, dir: Id, may_begin: bool, now: Tick) -> Option<&mut Demand> {
         let demand = match may_begin && self.demands.len() < DEMANDS_MAX {
@@ -114,6 +137,12 @@ impl Listings {
         self.guessed_until = self.guessed_until.max(now) + cost;
     }
 
+    /// Something in the directory has changed.
+    pub fn spoil(&mut self, dir: Id) {
+        self.rests.get_mut(&dir).into_iter().for_each(|(_, is_spoilt)| *is_spoilt = true);
+        self.forget(dir);
+    }
+
     pub fn forget(&mut self, dir: Id) {
         if let Some((_, Some(encoded))) = self.by_dir.remove(&dir) {
             self.bytes -= encoded.bytes.len();
@@ -133,6 +162,7 @@ impl Listings {
     pub fn forget_old(&mut self, now: Tick) {
         self.by_dir.retain(|_, (kept_since, _)| now - *kept_since < LISTINGS_KEPT);
         self.bytes = self.by_dir.values().flat_map(|(_, it)| it).map(|it| it.bytes.len()).sum();
+        self.rests.retain(|_, (until, _)| now < *until);
         self.demands.retain(|_, it| now - it.touched < DEMAND_KEPT);
     }
 }

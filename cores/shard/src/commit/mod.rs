@@ -106,13 +106,13 @@ impl Clients {
             };
             match edit {
                 Edit::Put { key: Key::Past { .. }, .. } => {}
-                Edit::Put { home, .. } => self.listings.forget(home),
+                Edit::Put { home, .. } => self.listings.spoil(home),
                 // A client can invent blocks faster than any store deletes them.
                 Edit::Garbage { .. } if cx.state.garbage.len() >= cx.config.limits.garbage() => {
                     continue;
                 }
                 Edit::Hold { id, session, ref hold } => {
-                    self.listings.forget(id.home());
+                    self.listings.spoil(id.home());
                     self.callbacks.hold_changing(cx, (id, session), hold.as_ref());
                 }
                 Edit::Backlog { file, .. } => {

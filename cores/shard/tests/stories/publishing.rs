@@ -65,3 +65,33 @@ fn a_crowd_behind_an_install_gets_listings_until_a_change_has_disturbed_it() {
     stage.pass(LEASES.read);
     assert!(!is_listed_behind_a_crowd(&mut stage, ["patch", "notes"], Client(2)));
 }
+
+#[test]
+fn a_move_changes_neither_what_an_install_gets_nor_what_a_publish_does() {
+    let (mut stage, asset, _) = published();
+    let bin = stage.make(A, Id::ROOT, "bin", Kind::Directory).id;
+    ["tool", "manual"].into_iter().for_each(|it| _ = stage.make(A, bin, it, Kind::File));
+    (100..120).for_each(|it| _ = look_up(&mut stage, Client(it), bin, "tool"));
+    stage.pass(LEASES.read / 2);
+    for (dir, sought, is_listed) in [(asset, "latest", false), (bin, "tool", true)] {
+        stage.hand_over(dir, A, B);
+        let lookup = Op::Lookup { dir, name: name(sought), whole: true };
+        assert_eq!(listed(&stage.call(LATECOMER, B, lookup).facts).contains(&dir), is_listed);
+    }
+}
+
+#[test]
+fn a_long_listing_that_changes_keep_spoiling_is_seldom_made_for_a_lookup() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "logs", Kind::Directory).id;
+    let logs = Vec::from_iter((0..1000).map(|it| stage.make(A, dir, &it.to_string(), Kind::File)));
+    stage.pass(LEASES.read);
+    let is_listed_after_a_change = |stage: &mut Stage, number: usize| {
+        stage.call_once(A, chmod(logs[number].id, 0o600)).outcome.unwrap();
+        listed(&stage.call_once(A, Op::Lookup { dir, name: name("0"), whole: true }).facts) == [dir]
+    };
+    assert_eq!((0..50).filter(|it| is_listed_after_a_change(&mut stage, *it)).count(), 1);
+    assert_eq!(listed(&stage.call_once(A, Op::ReadDir { dir, after: NameHash(0) }).facts), [dir]);
+    stage.pass(LEASES.read / 8);
+    assert!(is_listed_after_a_change(&mut stage, 50));
+}

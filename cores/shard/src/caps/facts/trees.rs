@@ -148,7 +148,7 @@ impl Facts<'_> {
     fn may_tell_unasked(&self, dir: Id) -> Result<bool, Halt> {
         let now = self.now;
         Ok(self.is_stored(dir)
-            && !self.caps.is_followed(dir, now)
+            && self.is_worth_listing(dir)
             && [Cap::Inode(dir), Cap::Home(dir)].iter().all(|it| self.caps.may_grant(*it, now))
             && self.may_list(dir)?)
     }
