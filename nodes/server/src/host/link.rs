@@ -47,6 +47,8 @@ pub struct Link {
     timed: Option<(Seq, Tick)>,
     /// When its client last said anything.
     pub heard: Tick,
+    /// That is what it last asked for. No program waits for such a link, so it starts no contest.
+    pub looks_for_garbage: bool,
     pub seat: Seat,
 }
 
@@ -90,6 +92,7 @@ impl Link {
             last_empty: Tick(0),
             timed: None,
             heard: seat.since,
+            looks_for_garbage: false,
             seat,
         }
     }
@@ -148,6 +151,7 @@ impl Link {
             && !matches!(request.op, Op::Move { .. })
         {
             self.timed.get_or_insert((request.seq, now));
+            self.looks_for_garbage = matches!(request.op, Op::FindGarbage { .. });
         }
     }
 

@@ -163,11 +163,17 @@ impl Links {
     }
 
     /// Whether the credential's links go to the socket threads. It then stays the `crowd` for the rest of the slice.
+    /// Even one answer goes there while many links wait for a visit.
     fn is_crowd(&self, credential: u64, step: Step, crowd: &mut Option<u64>) -> bool {
-        if self.shares.count(credential, step) >= MANY {
+        if [step, Step::Visit].iter().any(|it| self.shares.count(credential, *it) >= MANY) {
             *crowd = Some(credential);
         }
         *crowd == Some(credential)
+    }
+
+    /// See [`Shares::stretch`].
+    pub fn stretch(&self, now: Tick) -> u32 {
+        self.shares.stretch(now)
     }
 
     /// Visits links for a slice, or until some credential has no more to say. Returns whether the turn has
@@ -181,7 +187,9 @@ impl Links {
             };
             let is_crowd = self.is_crowd(credential, Step::Visit, &mut crowd);
             if let Some(id) = self.pop(credential, Step::Visit) {
-                self.shares.hear(credential, now.tick);
+                if !self.all[&id].looks_for_garbage {
+                    self.shares.hear(credential, now.tick);
+                }
                 self.visit_one(id, is_crowd, now, &mut core);
             }
             let began = std::mem::replace(&mut now, clock::now());

@@ -10,7 +10,11 @@ use baton_protocol::Tick;
 
 /// How long one credential's links are read, or written, before the sockets of others are looked at.
 const SLICE: Duration = Duration::from_micros(500);
-/// The same while credentials compete, which they do for so long after two have been heard in a row.
+/// For each so many links that wait for a visit, slices and turns last as long again. Their fixed costs then
+/// count for less, and the delay is small beside that queue.
+const LINKS_PER_STRETCH: usize = 64;
+const STRETCH_MAX: usize = 4;
+/// A slice while credentials compete, which they do for so long after two have been heard in a row.
 const CONTESTED_SLICE: Duration = Duration::from_micros(25);
 const CONTEST: Duration = Duration::from_millis(10);
 /// How much time a credential can save up by being idle. It is enough for a few requests and their
@@ -79,7 +83,16 @@ impl<T> Shares<T> {
     }
 
     pub fn slice(&self, now: Tick) -> Duration {
-        if now < self.contested_until { CONTESTED_SLICE } else { SLICE }
+        if now < self.contested_until { CONTESTED_SLICE } else { SLICE * self.stretch(now) }
+    }
+
+    /// How many times their usual length slices and turns may have.
+    pub fn stretch(&self, now: Tick) -> u32 {
+        if now < self.contested_until {
+            return 1;
+        }
+        let queues = self.by_credential.values().map(|it| it.queues[Step::Visit as usize].len());
+        (1 + queues.sum::<usize>() / LINKS_PER_STRETCH).min(STRETCH_MAX) as u32
     }
 
     pub fn push(&mut self, credential: u64, step: Step, link: T) {
@@ -133,6 +146,16 @@ mod tests {
         assert_eq!(shares.slice(now), SLICE);
         shares.hear(1, now);
         assert_eq!([now, now + CONTEST].map(|it| shares.slice(it)), [CONTESTED_SLICE, SLICE]);
+    }
+
+    #[test]
+    fn a_long_queue_stretches_slices_unless_credentials_compete() {
+        let (mut shares, now) = (Shares::new(), Tick(1));
+        shares.link(0);
+        (0..1000).for_each(|_| shares.push(0, Step::Visit, ()));
+        assert_eq!(shares.slice(now), SLICE * STRETCH_MAX as u32);
+        shares.hear(1, now);
+        assert_eq!((shares.slice(now), shares.stretch(now)), (CONTESTED_SLICE, 1));
     }
 
     #[test]
