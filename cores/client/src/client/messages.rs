@@ -158,7 +158,8 @@ impl Core {
         match pending.purpose {
             Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
                 if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
-                    let handle = pending.purpose.handle();
+                    let (handle, now) = (pending.purpose.handle(), session.turn.now);
+                    session.links.created(now, link.shard, now - asked);
                     self.files.created(session, handle, entry.id, reply.seq, asked, *grant);
                 }
                 if matches!(answer, Err(Error::Refused(Refusal::Truncated))) {

@@ -2,7 +2,7 @@
 
 use baton_client::{Access, RenameMode};
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Id, NameHash, Op};
+use baton_protocol::{Id, Kind, NameHash, Op};
 use baton_shard::Limits;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
@@ -34,6 +34,10 @@ async fn readers(stage: &Stage) -> [Actor; 3 * CROWD] {
 
 fn is_request(message: &ToShard) -> bool {
     matches!(message, ToShard::Request(_))
+}
+
+fn is_a_close(message: &ToShard) -> bool {
+    matches!(message, ToShard::Request(it) if matches!(it.op, Op::Flush(_) | Op::Release { .. }))
 }
 
 fn is_layout(message: &ToShard) -> bool {
@@ -77,6 +81,35 @@ fn the_next_burst_waits_for_one_lapsed_lease_and_wakes_the_others_once() {
         assert_eq!(burst(&stage.anchors[..1]).await, (1, 1));
         assert_eq!(burst(&stage.anchors[..1]).await, (1, 0));
     });
+}
+
+#[test]
+fn behind_a_queue_a_closed_file_waits_for_its_timed_flush_or_for_a_reader() {
+    for (delay, has_a_reader) in [(ms(0), false), (ms(200), false), (ms(200), true)] {
+        tell_with(crowded(), async move |stage| {
+            let [reader, _others @ .., writer] = readers(&stage).await;
+            writer.create(stage.shot, &name("quick"), Kind::File).await.unwrap();
+            let (gate, called) = (Gate::default(), name("frame"));
+            let queue = Rule::hold(&gate, sent_by(&writer, Some(A), is_request));
+            let pass = sleep(delay).map(|()| {
+                gate.open();
+                drop(queue);
+            });
+            let (frame, _) = join(writer.create_open(stage.shot, &called), pass).await;
+            let (frame, asked) = (frame.unwrap(), Tally::of(sent_by(&writer, Some(A), is_a_close)));
+            frame.write(0..4).await.unwrap();
+            let id = frame.id;
+            drop(frame);
+            if has_a_reader {
+                let frame = reader.open(id, Access::Read);
+                assert!(within(ms(200), frame.read(0..4)).await.is_some());
+            }
+            sleep(READ_LEASE / 4).await;
+            assert_eq!(asked.get(), u64::from(delay.is_zero() || has_a_reader));
+            sleep(READ_LEASE / 3).await;
+            assert_eq!(asked.get(), 1);
+        });
+    }
 }
 
 #[test]
