@@ -151,6 +151,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The output step](output-step.md) | What a task's writes still wait for |
 | [The cold night](cold-night.md) | Its requests by kind, and what each costs |
 | [A task's round trips](round-trips-of-a-task.md) | Which of its thirty requests could go |
+| [The rest of a task](rest-of-a-task.md) | Why software took 8 requests, and what a job's one thread can be spared |
 | [Packets](packets.md) | Where a full night's go, and sending fewer |
 | [Everyday requests](everyday-requests.md) | What `ls -l`, `rsync` and long reads asked for needlessly |
 | [A smaller mount](smaller-mount.md) | What was deleted, and bounding its threads |

@@ -13,7 +13,7 @@ That needs no clock, no lock and no list of uploaders. An upload gives the tally
 Without a manager it is still open. Refusing blocks while there are no figures would stop every writer on such a cluster, however empty it is. No fixed pace is both safe for every pool and usable, and only the manager tells a pool's room.
 
 ## Cost
-In a pool with that little room, each block waits for one small write and one read.
+In a pool with that little room, each block costs one small write and one read. They now run [beside the upload](../rest-of-a-task.md), which waits only if the old figures may mislead.
 
 ## Tests
 `pace::tests::so_do_several`, and on a real pool `several_fast_writers_that_fill_a_small_pool_are_told_so_and_kill_no_daemon`, which needs 9 GB and is run by hand. `so_does_one_on_a_cluster_without_a_manager` is expected to fail.
