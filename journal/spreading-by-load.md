@@ -73,7 +73,17 @@ With a steady round trip of 3.5 ms, learning noise costs a fifth (236; 483 for 1
 
 \* The host took 17 s or more of processor time.
 
-We took the lower ceiling with the short memory.
+We took the lower ceiling with the short memory. Then, with all of it and the other changes to reads (53dc58f7), in turn, again two nights at a time and with no added round trip:
+
+| | p50, ms | p99, ms | GB that the third gateway sent; the others |
+|---|---|---|---|
+| `48cf456b`, free links | 87, 47, 40 | 270, 156, 80 | |
+| `48cf456b`, 380, 380 and 190 | 171, 90, 89 | 946, 1,212, 827 | 5.5 to 5.8; 5.6 to 6.7 |
+| Now, 380 | 53, 48, 53 | 120, 102, 114 | |
+| Now, 380, 380 and 190 | 60, 54, 62 | 135, 155, 155 | 4.3 to 4.5; 4.9 to 5.7 |
+
+The host took 9 to 27 s in each. The aim was one and a half times the p99 with free links. By these medians both meet it, but that median is a noisy one: against the 80 of quiet runs, **380 meets it and the slow link does not.**
+The bytes are of the whole night, for most of which no link is full. We did not count the shares in the waves alone; only the model shows them at a half.
 
 ## Hedges and the servers
 In three nights at full size, the servers carried no read and no upload: a gateway that is only slow still comes before them. We did not count hedges or probes there. By our reading, a wave sends neither unless a gateway is silent for 160 ms, and its heartbeats come every 20.
