@@ -30,6 +30,9 @@ A task now takes 4.4 requests among 1,500 clients, and 3.6 among 4,300, in one r
 | Under a long queue, slices and turns last up to four times as long, and single answers are written by the sockets' threads. A link that looks for garbage no longer makes slices short | Not measured |
 | Behind a queue, closed files wait for their timed flush | It defers 6 of a task's 13 changes, and removes none. Not measured |
 
+The last three were timed together, in ten pairs of runs with the servers on one core of a busy machine. A job's median task took 567 ms before (94 to 1,294) and 186 after (41 to 9,281).
+That proves nothing: the two worst runs came after the change, and the thread's time for a task stayed at 1.3 ms. With 65% more tasks both builds filled the core, and took 6 s or more.
+
 The first version of the listing's rest also began at a change that was only attempted, and a story of stalls failed. Now only a logged change spoils a listing.
 
 The deferred flush has a cost. A closed file that was not synced is lost if its machine dies within a second, which is what [the semantics](../docs/semantics.md) have always allowed. It used to be milliseconds.
