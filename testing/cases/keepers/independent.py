@@ -61,7 +61,9 @@ def drill_with_more_keepers_keeps_the_originals_disks(c):
     kill(c, *SERVERS, *KEEPERS, "mount-0"), run("umount", "-l", c.a)
     rings = {name: get(ring(c, name)) for name in KEEPERS}
     os.rename(store, store + "-original"), copy(store + "-original", store)
-    must(c, "adopt", store, "--discard-newer", "--accept-unclean"), must(c, "up", c.dir, "--keepers", "5"), must(c, "down", c.dir)
+    must(c, "adopt", store, "--discard-newer", "--accept-unclean")
+    # The copy may end in the midst of a write, whose loss a mount of this machine would rightly report when it stops.
+    must(c, "up", c.dir, "--keepers", "5", "--mounts", "0"), must(c, "down", c.dir)
     if gone := [name for name in KEEPERS if rings[name] not in map(get, glob.glob(f"{c.dir}/keepers.before-*/{name}/ring"))]:
         return f"the original's rings of {', '.join(gone)} are gone"
 

@@ -22,6 +22,8 @@ def freeze_a_writer(c):
     """It has written the file `job` on a third machine."""
     Worker(c).does(f"os.write(os.open({c.dir + '/mnt/2/job'!r}, os.O_WRONLY), b'00')")
     c.signal("mount-2", signal.SIGSTOP)
+    # Its other threads go on answering until the one that takes the signal has had a processor.
+    assert wait_until(lambda: is_stopped(c.pid("mount-2")))
 
 
 def has_a_daemon_overwrite(c, first):
@@ -85,6 +87,7 @@ def waits_through(c, end_the_lock):
     # Linux first asks for an attribute, which waits for a read lease.
     time.sleep(3.5), c.signal("mount-beside", signal.SIGSTOP)
     assert wait_until(lambda: is_stopped(c.pid("mount-beside")))
+    assert call.is_alive(), "the truncate has not waited"
     end_the_lock()
     fcntl.flock(os.open(c.b + "/queue", os.O_RDWR), fcntl.LOCK_EX)
     c.signal("mount-2", signal.SIGCONT), time.sleep(1), c.signal("mount-beside", signal.SIGCONT), call.join()
