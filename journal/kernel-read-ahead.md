@@ -49,7 +49,7 @@ It did nothing for a program that reads a header and then maps the file, nor for
 
 Whoever takes it up must count a declined range like a fetched one, behind the same wait for room, and hand the declined ranges over to a replacement. The cases need a gateway that says that it is crowded when it is told to.
 
-**A lead that nobody has tried:** any other readahead that fails, as over a damaged block, also leaves empty pages that are not counted. It would take GiB of them in open files to matter.
+Any other readahead that failed, as over a damaged block, had the same gap. [Those pages now count](bugs/W3502-pages-of-a-silent-mount.md#pages-of-failed-fetches).
 
 ## Tests
 The case `scattered_faults_fetch_megabytes_each` is expected to fail (H1743). The tests in `nodes/client/src/file/readahead.rs` are of the part that has stayed.

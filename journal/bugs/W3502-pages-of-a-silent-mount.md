@@ -21,6 +21,13 @@ The writers of the files that do not fit into a read lease wait for a write leas
 ## Tests
 The cases of W3502 in `mappings/large.py`, the shard's stories in `tethers.rs`, and the tests of `burden.rs` and `residue.rs`.
 
+## Pages of failed fetches
+A tester of reads saw that a failed readahead leaves its pages in the kernel, empty, and that the mount counted only those that it had filled. 144 reads of a damaged file left 578 MiB of them, by `cachestat`.
+The file got no tether, so a writer passed the frozen mount after a read lease. Each failure shrinks its descriptor's readahead, so 576 reads through one descriptor left only 12 MiB.
+
+`Files::fetch` now counts its pages however it ends: with bytes, with an error, or because its caller has gone. It does so at its end. A count at its start would be struck out by a drop that goes around the fetch.
+Pages that fail and are then fetched count twice, which at worst brings a tether sooner. The case is `sync_overtakes_the_empty_pages_of_failed_reads`.
+
 ## What is left
 The deputy must get at least half of the speed that we measured. On a machine that is paused or starved it does not (W22).
 

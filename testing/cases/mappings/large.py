@@ -2,8 +2,8 @@
 
 A drop that is held up stands in for one of tens of GiB, and a short read lease makes a small mapping count as large.
 """
-import contextlib, ctypes, json, mmap, os, signal, time
-from harness import background, case, child, libc
+import contextlib, ctypes, glob, json, mmap, os, random, signal, time
+from harness import background, case, child, error_of, libc, put
 from helpers.commands import must
 from helpers.constants import PAGE
 from helpers.files import cached_pages
@@ -17,6 +17,15 @@ LEASES = ("--read-lease", "1s", "--write-lease", "24s")
 LONG_LEASES = ("--read-lease", "3s", "--write-lease", "40s")
 LARGE = 576 << 20
 PUNCH_HOLE = 3
+CACHESTAT = 451
+
+
+def map_on_b(c, size):
+    """It keeps no descriptor, which a command that we start would have to close on the frozen mount."""
+    with open(c.b + "/shot/cache", "rb") as file:
+        libc.mmap.restype = ctypes.c_void_p
+        address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    return (ctypes.c_char * size).from_address(address)
 
 
 def mapped_on_b(c, size):
@@ -25,11 +34,7 @@ def mapped_on_b(c, size):
     fd = os.open(c.a + "/shot/cache", os.O_WRONLY | os.O_CREAT)
     os.pwrite(fd, b"o", size - 1), os.fsync(fd), os.close(fd)
     assert wait_until(lambda: "write" not in must(c, "caps", "/shot/cache"))
-    # It keeps no descriptor, which a command that we start would have to close on the frozen mount.
-    with open(c.b + "/shot/cache", "rb") as file:
-        libc.mmap.restype = ctypes.c_void_p
-        address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
-    pages = (ctypes.c_char * size).from_address(address)
+    pages = map_on_b(c, size)
     # On a busy machine a lease can lapse meanwhile, and take pages away.
     assert wait_until(lambda: pages[::PAGE].count(0) == cached_pages(pages) == size // PAGE, 120) and pages[-1] == b"o"
     return os.open(c.a + "/shot/cache", os.O_WRONLY), pages
@@ -134,6 +139,44 @@ def sync_overtakes_a_large_mapping_after_a_move(c):
 def sync_overtakes_a_large_mapping_after_a_takeover(c):
     must(c, "balancer", "off")
     return overtakes_a_silent_mount(c, frozen(c, "mount-1"), lambda: c.signal("server-0", signal.SIGKILL))
+
+
+def pages_with_or_without_bytes(fd):
+    counts = (ctypes.c_uint64 * 5)()
+    assert libc.syscall(CACHESTAT, fd, bytes(16), counts, 0) == 0, "this needs Linux 6.5"
+    return counts[0]
+
+
+@case(*LEASES, bug="W3502")
+def sync_overtakes_the_empty_pages_of_failed_reads(c):
+    """Each read of a damaged file leaves 4 MiB of them. Only its last page is whole."""
+    os.mkdir(c.a + "/shot")
+    fd, damaged = os.open(c.a + "/shot/cache", os.O_WRONLY | os.O_CREAT), range(0, LARGE, 1 << 20)
+    for at in damaged:
+        os.pwrite(fd, random.randbytes(80 << 10), at)
+    os.fsync(fd)
+    for block in glob.glob(c.dir + "/store/data/**/*+", recursive=True):
+        put(block, bytes(os.path.getsize(block)))
+    os.pwrite(fd, b"o", (size := LARGE + (16 << 20)) - 1), os.fsync(fd), os.close(fd)
+    assert wait_until(lambda: "write" not in must(c, "caps", "/shot/cache"))
+    pages, reader = map_on_b(c, size), os.open(c.b + "/shot/cache", os.O_RDONLY)
+
+    def fails(at):
+        """Each failure shrinks the readahead of its descriptor."""
+        with open(c.b + "/shot/cache", "rb", buffering=0) as file:
+            return error_of(os.pread, file.fileno(), 4 << 20, at) == "EIO"
+
+    def has_them_all():
+        assert all(map(fails, damaged[::4])) and pages[-1] == b"o"
+        return pages_with_or_without_bytes(reader) >= LARGE // PAGE
+
+    assert wait_until(has_them_all, 120)
+    os.close(reader)
+    fd = os.open(c.a + "/shot/cache", os.O_WRONLY)
+    with slow_helpers(c, 10), frozen(c, "mount-1"):
+        write_and_sync(fd, size - 1)
+        if has_its_last_page(pages):
+            return "a silent mount still had the old page of a file with many failed reads when a sync returned"
 
 
 @case(*LEASES, bug="W4501")

@@ -70,6 +70,12 @@ impl Files {
     ) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
         let turn = self.caches.transfer((node, Transit::Fetch), asked.clone());
+        // A failure leaves the pages in the kernel too, empty, and a drop has to go through them. They count
+        // only from the answer on, since until then drops go around them.
+        scopeguard::defer! {
+            self.caches.pages(node, |pages| pages.fetched(asked.clone()));
+            self.set_deadline(open);
+        }
         let (mut fetching, mut has_shown_size) =
             (Fetching::start(&self.caches, node, asked.clone(), thread), false);
         let keep_originals = self.mappings.begin_fetch(node, asked.clone()).await;
@@ -114,8 +120,6 @@ impl Files {
                 && fetching.settle(*turn, began_at, end)
             {
                 keep_originals(&pieces);
-                self.caches.pages(node, |pages| pages.fetched(asked.clone()));
-                self.set_deadline(open);
                 return Ok(pieces);
             }
         }
