@@ -9,7 +9,7 @@ Neither extreme is right. With a round trip of 3.5 ms, a mapped file's 16 pages 
 ## What was built
 1. **Proofs of any aligned KiB** (`protocol/src/block/part.rs`). The gateway hashes what it leaves out of a stripe, which is at most 64 KiB at each end of a part, and sends those hashes. Whole stripes are proven by just what the store has, so there is one checker. Nothing that is stored changes.
 2. **One request with two ranges.** A read *needs* some KiB and *wants* the rest of its block. The gateway chooses. It fetches all that is wanted from the store either way, so the 15 small reads that follow cost the store nothing.
-3. **The gateway measures its own queue** by echoes (`nodes/gateway/src/queue.rs`), and paces what is not needed (`pace.rs`).
+3. **The gateway measures its own queue** by echoes (`nodes/gateway/src/queue.rs`), and [paces what is not needed](spreading-by-load.md).
 4. **The client judges its own link** (`nodes/client/src/real/prices.rs`). It wants no more than it needs if that would take longer than the round trips that it saves and over 10 ms, by the best of its last four rates.
 
 ## The options
@@ -65,3 +65,4 @@ The two came together. The first can only have saved switches, and the second on
 
 ## Tests
 `protocol/src/block/part.rs` proves parts at the edges of grains, stripes and blocks, and alters every byte of three proofs. `testing/cluster/tests/library/parts.rs` reads through gateways that refuse at random, or lie in nine ways, with caches that are tiny, large and on disk.
+Each of those five tests failed when we took out the check of the hash, the fetching of single KiB, the second request after a refusal, or the fetching over scraps.
