@@ -1,6 +1,6 @@
 # W4445, W4446. A long append added more than it returned
 
-A review of the journal found both, in what [L2140](L2140-append-after-a-short-one.md) had left. W4445 is fixed, and so is most of W4446.
+A review of the journal found both, in what [L2140](L2140-append-after-a-short-one.md) had left. W4445 is fixed, and W4446 is open.
 
 ## W4445
 A mount ran out of descriptors in the middle of an append of 4 MiB. That returned 1 MiB, and added 4.
@@ -19,14 +19,18 @@ If another thread protects a long append's buffer during the call, Linux stops s
 | Cut the surplus off | Others may have read it, or appended after it |
 | Answer the thread's next append from the surplus, if its bytes are the same | A truncate in between would lose an append that has succeeded. It would also not help a program that stops at the short count |
 
-Only the first of those was built. What works is to return the whole count past Linux. The mount already stops a thread on its way out of an append to set its offset. It now does that for each long append of a process with several threads, and raises a result that is less than what has landed.
+Only the first was built. `rest_of_an_append_whose_buffer_went_away_is_added_twice` is expected to fail.
 
-| Each call, by a program with two threads and a signal every 3 ms | Before | First try | Now |
-|---|--:|--:|--:|
-| `writev` of 3 MiB | 6.6 to 9.3 ms | 16.7 to 20.4 ms | 8.2 to 11.7 ms |
-| `writev` of 300 small buffers | 1.2 to 1.7 ms | 9.4 to 10.6 ms | 3.9 to 4.2 ms |
+## A fix of W4446 that was undone
+[This patch](../scripts/raised-results.patch) returns the whole count past Linux. The mount already stops a thread on its way out of some appends, to set its offset. It did that for each long append of a process with several threads, and raised a result that was less than what had landed. W4446's case then passed, and a `writev` of 300 small buffers took 4 ms for 1.5.
 
-Those are three runs in turn, of debug builds at a load of 200 to 300, where each wake-up is dear. The first try also set the offset each time, and tried to trace each later piece. To trace only if the buffer has gone by the first answer would cost less, and leave the race open for the later pieces.
+An independent test found that it broke programs that work today, with no fault:
 
-What stays is a thread that has a tracer already, other processors than x86-64, and a program of one thread whose buffer is a mapping that another process truncates.
-`rest_of_an_append_whose_buffer_went_away_is_added_twice` failed before. `append_whose_buffer_goes_away_adds_less_than_it_returns` demanded a result of 2 MiB, and let the file have more. It now allows 2 or 4 MiB, and demands that the file has just that.
+| | With the patch | Without |
+|---|---|---|
+| Another thread's `epoll_wait` fails with `EINTR` when a child ends, since Linux discards no ignored signal for a traced thread | 6 of 6 runs | 0 of 3 |
+| `strace` cannot attach | 3 of 20 | 0 of 20 |
+| A program built with `-fsanitize=address` reports a leak that is none, and exits with 1 | 11 of 25 | 0 of 25 |
+| After a thread has called `exec` during such an append, `mount --replace` never succeeds | 5 of 5 | 0 of 3 |
+
+W4446 takes a call that POSIX leaves undefined, so these are worse. An append that races with another mount's is still traced, so it may well have the same faults. Nobody has tried that.

@@ -55,14 +55,6 @@ pub fn try_page_again(
     })
 }
 
-/// For a thread that [stands still](on_the_way_out) after a write which has put `count` bytes into its file.
-/// Returns whether that was about to return fewer.
-pub fn raise_result(thread: u32, count: u64) -> bool {
-    let is_short = cfg!(target_arch = "x86_64")
-        && (0..count as c_long).contains(&trace(thread, PTRACE_PEEKUSER, RESULT, 0));
-    is_short && trace(thread, PTRACE_POKEUSER, RESULT, count as c_long) == 0
-}
-
 /// Whether a fault has left the stopped thread a `SIGBUS` that it has yet to take.
 fn has_met_a_bus_error(thread: u32) -> bool {
     (0..)

@@ -54,8 +54,9 @@ def appends_of_which_one_loses_its_buffer(c, name, *later):
 
 @case("--servers", "1", bug="W301")
 def append_whose_buffer_goes_away_adds_less_than_it_returns(c):
+    """docs/limits.md lets the file gain more of the buffer than that."""
     [count], log = appends_of_which_one_loses_its_buffer(c, "/log")
-    if count not in (2 * MIB, 4 * MIB) or count != len(log) or any(log):
+    if not 2 * MIB == count <= len(log) <= 4 * MIB or any(log):
         return f"an append returned {count}, and added {len(log)} bytes, or wrong ones"
 
 
@@ -89,8 +90,10 @@ def append_returns_less_than_it_adds_once_the_mount_has_no_descriptor_left(c):
         return f"an append returned {counts[0]}, and added {size} bytes"
 
 
-@case("--servers", "1", bug="W4446")
+@case("--servers", "1", bug="W4446", fails="sometimes")
 def rest_of_an_append_whose_buffer_went_away_is_added_twice(c):
+    """It passes if the mount was too slow to read the whole buffer first."""
+
     def the_rest(fd, buffer):
         assert libc.mprotect(ctypes.c_void_p(address_of(buffer) + 2 * MIB), ctypes.c_size_t(PAGE), mmap.PROT_READ) == 0
         return os.write(fd, memoryview(buffer)[2 * MIB:])

@@ -66,10 +66,6 @@ pub fn process_of(thread: u32) -> Option<u32> {
     number(&read_about(thread, "status")?, "Tgid")
 }
 
-pub fn is_alone(thread: u32) -> bool {
-    read_about(thread, "status").and_then(|it| number(&it, "Threads")) == Some(1)
-}
-
 /// `None` for the first of our pid namespace too.
 pub fn parent_of(process: u32) -> Option<u32> {
     number(&read_about(process, "status")?, "PPid").filter(|it| *it != 0)

@@ -39,7 +39,6 @@ struct Call {
     newest: Arc<Cut>,
     waits: Arc<Semaphore>,
     turn_is_due: Instant,
-    is_first_answered: bool,
     /// Other mounts are kept out while this lasts.
     _alone: Option<oneshot::Sender<()>>,
 }
@@ -86,7 +85,6 @@ impl LongAppends {
             newest: Cut::after(node, piece, None),
             waits: Arc::new(Semaphore::new(WAITS_MAX)),
             turn_is_due: Instant::now() + TURN_EVERY,
-            is_first_answered: false,
             _alone: alone,
         };
         self.wait_for_end(self.calls.lock().entry(node).insert_entry(call).get())
@@ -144,14 +142,6 @@ impl LongAppends {
         {
             call.remove();
         }
-    }
-
-    /// For a piece that is about to be answered. If it has brought the rest of its call along, says where that ends.
-    pub fn end_of_the_whole(&self, node: NodeId) -> Option<u64> {
-        let mut calls = self.calls.lock();
-        let call = calls.get_mut(&node).filter(|it| !it.is_first_answered)?;
-        call.is_first_answered = true;
-        call.newest.rest.lock().as_ref().map(|it| it.landed.end)
     }
 
     pub fn have_ended(&self) -> bool {
