@@ -20,6 +20,8 @@
 We first meant to keep an old file only if all of its names are in the copy. That lost: it would fail, or copy anew, each nightly run whose result somebody keeps by `cp -al`. The cost is one more walk over such a source. A wrong guess on the way: a second listing of a local directory shared the offset of the first, and was empty.
 A link to any other file is kept, as `rsync` keeps it, even if that file has taken the source's name since the snapshot. Two sources count as foreign, so that their links are kept as any other: a mirror from before an adoption, and a snapshot that `import` reads through a mount, which shows other numbers.
 
+An independent test of that fix found that its walk ignored `--exclude` and `-x`. So a copy that worked before failed for links in what was left out, or hung on a frozen file system there. Both walks now ask `Rules`. `hard_links_in_what_is_left_out_fail_no_copy` shows the first.
+
 **W4628: `import` succeeded with a torn copy of a file that was written through a mapping.** A store into a page that is already dirty does not move the ctime. So a local file is now read twice, and if the readings agree, it had those bytes at the moment between them. Only a change that is undone between two readings of its byte can escape. The second reading runs beside the check of the copy, and compares a sum that does not depend on which zeros are holes, since ext4 calls a preallocated range data once it is cached.
 
 | Other way | Why not |

@@ -220,6 +220,17 @@ def tree_that_is_put_back_in_its_place_keeps_its_hard_links(c):
             return f"{args} has parted the two names"
 
 
+@case(*ONE, bug="W4626")
+def hard_links_in_what_is_left_out_fail_no_copy(c):
+    top = volume(c, "show", 0o755)
+    put(folder(top + "/v1", 0o755) + "/cache", b"published"), folder(top + "/v1/old", 0o755)
+    must(c, "clone", "/show/v1", "/show/v2", "--exclude", "old")
+    subprocess.check_call(["cp", "-al", top + "/v2", top + "/v1/old/monday"])
+    for args in ("clone", "/show/v1", "/show/v2", "--exclude", "old"), ("import", top + "/v1", "/show/v2", "--exclude", "old/"):
+        if (outcome := command(c, *args))[0] != 0:
+            return f"{args} gives {outcome}"
+
+
 @case(*ONE, bug="W4627", promise="N105")
 def events_behind_a_link_to_another_volume(c):
     must(c, "volume", "create", "/show", "--events", "1d"), must(c, "volume", "create", "/lib", "--events", "1d")

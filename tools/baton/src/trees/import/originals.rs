@@ -1,13 +1,14 @@
 //! Finds the files of the source that are, or were, files of the file system that gets the copy.
 //!
 //! After `cp -al` such a file has a name in the destination too. It is no copy, since a write to it would change the
-//! original. Its name in the source can be any, so only a walk over all of the source can tell.
+//! original. Its name in the source can be any, so only a walk over all that is copied can tell.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use baton_protocol::{Entry, Ino, Kind};
 
+use super::rules::Rules;
 use super::source::{Directory, Item, Lineage, Listing, blocking};
 use crate::trees::jobs::{Jobs, Work};
 use crate::trees::seen::Seen;
@@ -18,6 +19,9 @@ pub struct Originals {
     file_system: u64,
     /// The top of the copy.
     copy: Entry,
+    rules: Rules,
+    /// Of the source's top.
+    device: u64,
     numbers: Seen,
 }
 
@@ -33,8 +37,10 @@ impl Originals {
         source: Arc<dyn Directory>,
         file_system: u64,
         copy: Entry,
+        (rules, device): (Rules, u64),
     ) -> Result<Arc<Originals>> {
-        let originals = Arc::new(Originals { file_system, copy, numbers: Seen::default() });
+        let originals =
+            Arc::new(Originals { file_system, copy, rules, device, numbers: Seen::default() });
         jobs.run(&originals, Job::Begin(source)).await.map(|()| originals)
     }
 
@@ -62,10 +68,13 @@ impl Work for Originals {
             }
             Job::List(dir, listing) => (dir, listing),
         };
-        let source = dir.clone();
+        let (source, rules) = (dir.clone(), self.rules.clone());
         let read = move || {
             let names = listing.by_ref().take(LISTED_AT_ONCE).map_while(Result::ok);
-            let item = |name| Some(Item { attrs: source.attrs(Some(&name)).ok()?, name });
+            let item = |name| {
+                let name = Some(name).filter(|it| !rules.excludes(it, false))?;
+                Some(Item { attrs: source.attrs(Some(&name)).ok()?, name })
+            };
             Ok((Vec::from_iter(names.map(item)), listing))
         };
         let (items, listing) = blocking(read).await?;
@@ -76,6 +85,7 @@ impl Work for Originals {
             match item.attrs.new.kind {
                 // A mount in the source can show the copy itself.
                 Kind::Directory if ino == copy.ino => {}
+                Kind::Directory if self.rules.leaves_out(&item, self.device) => {}
                 Kind::Directory => more.push(Job::Enter(dir.clone(), item.into())),
                 _ => drop(self.numbers.insert(&ino, copy)?),
             }

@@ -25,8 +25,9 @@ impl Import {
     async fn is_of_the_source(&self, dir: &Dir, item: &Item, old: Entry) -> Result<bool> {
         let (source, item, file_system) =
             (dir.source.clone(), item.clone(), dir.origin.file_system);
+        let (top, rules) = (&self.top, || (self.rules.clone(), self.device));
         let find =
-            || Originals::find(&self.jobs, self.top.source.clone(), file_system, self.top.copy);
+            || Originals::find(&self.jobs, top.source.clone(), file_system, top.copy, rules());
         // A foreign source is not walked, and can have a mount of ours in it.
         Ok(blocking(move || source.is_the_very_file(&item, file_system, old)).await?
             || self.originals.get_or_try_init(find).await?.has(old)?)
