@@ -3,10 +3,10 @@
 //! The task inherits a [`TaskMark`], which names a socket. Before a mount lets a marked process open a file for
 //! writing, it sends its device and its [loss stamp](Client::loss_stamp) there.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_client::Client;
 use baton_fuse::{Device, Errno};
@@ -19,6 +19,8 @@ use crate::convert::Result;
 /// Any may be told again.
 const TOLD_MAX: usize = 1 << 12;
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(10);
+/// The socket is a user's, and the kernel holds the directory's lock while a `create` waits.
+const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(1);
 
 /// A value of `RLIMIT_LOCKS`, which every child inherits and Linux does not enforce.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,30 +58,41 @@ pub struct Supervisors {
 }
 
 impl Supervisors {
-    /// The thread is about to open a file for writing.
+    /// The thread is about to open a file for writing, which it must not do if this fails.
     pub async fn tell(&self, thread: u32, device: Device, client: &Client) -> Result<()> {
-        let Some(mark) = TaskMark::of(thread).filter(|it| !self.told.lock().contains(it)) else {
+        let Some(mark) = TaskMark::of(thread) else {
             return Ok(());
         };
-        let message = format!("{device} {}", client.loss_stamp());
-        let send = || {
-            let socket = UnixDatagram::unbound()?;
-            socket.set_nonblocking(true)?;
-            socket.send_to_addr(message.as_bytes(), &mark.address())
-        };
-        while let Err(error) = send() {
-            match error.kind() {
-                ErrorKind::WouldBlock => tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await,
-                // It has ended, or has another network.
-                ErrorKind::ConnectionRefused => break,
-                _ => Err(Errno::from_io_error(&error).unwrap_or(Errno::IO))?,
+        let began = Instant::now();
+        while let Err(error) = self.tell_once(mark, device, client) {
+            if error.kind() != ErrorKind::WouldBlock || began.elapsed() > WAIT_FOR_ROOM_MAX {
+                Err(Errno::IO)?;
             }
+            tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await;
         }
+        Ok(())
+    }
+
+    /// It does not wait. However many threads a task has, we take one of the few places in its socket.
+    fn tell_once(&self, mark: TaskMark, device: Device, client: &Client) -> io::Result<()> {
+        if self.told.lock().contains(&mark) {
+            return Ok(());
+        }
+        let message = format!("{device} {}", client.loss_stamp());
+        let socket = UnixDatagram::unbound()?;
+        socket.set_nonblocking(true)?;
         let told = &mut *self.told.lock();
         if told.len() == TOLD_MAX {
             told.clear();
         }
-        told.insert(mark);
+        if !told.contains(&mark) {
+            match socket.send_to_addr(message.as_bytes(), &mark.address()) {
+                // It has ended, or has another network.
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {}
+                sent => _ = sent?,
+            }
+            told.insert(mark);
+        }
         Ok(())
     }
 }
