@@ -1,7 +1,7 @@
 """Who counts as the holder of a lost lock, and who does not."""
 import os, signal, subprocess, time
 from harness import case, error_of, get, put
-from helpers.locks import Worker, kill_and_mount_again, lose_a_lock
+from helpers.locks import Worker, kill_and_mount_again, lose_a_lock, mount_again
 from helpers.processes import wait_until
 from helpers.users import ARTIST, OTHER
 
@@ -82,6 +82,69 @@ def opener_is_taken_for_the_holder_of_a_flock_that_has_ended_with_its_mount(c):
         return f"a process that had never had a lock got {error} on the next mount"
 
 
+def holder_ends_with_its_mount(c, take):
+    (holder := Worker(c)).does(take)
+    c.signal("mount-0", signal.SIGKILL)
+    assert wait_until(lambda: not c.is_running("mount-0") and error_of(os.statvfs, c.a))
+    os.kill(holder.pid, signal.SIGKILL), os.waitpid(holder.pid, 0), mount_again(c)
+
+
+@case(*LEASE, bug="H7821", fails="always")
+def lost_lock_stops_the_new_tasks_of_a_process_that_never_locked(c):
+    put(c.a + "/queue", b"x")
+    (scheduler := Worker(c)).does("import subprocess; scene = os.open(path, os.O_RDONLY)")
+    holder_ends_with_its_mount(c, "fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_SH)")
+    assert makes_a_file(c)
+    scheduler.does(f"subprocess.run(['touch', {c.a + '/out'!r}], stderr=subprocess.DEVNULL)")
+    if not os.path.exists(c.b + "/out"):
+        return "the only holder of a shared lock has ended, and a new task of a mere reader can make no file"
+
+
+INTO_A_CONTAINER = "assert libc.unshare(0x40020000) == 0"
+MAP = "libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_PRIVATE, old, None)"
+
+
+def goes_on_when_no_socket_has_a_descriptor(c):
+    """One in any socket of the machine may be the lock's, and other cases send some. So only the time without one counts."""
+    quiet = 0
+    while quiet < 30 and not makes_a_file(c):
+        time.sleep(1)
+        quiet += not subprocess.run("echo /proc/[0-9]*/fdinfo/* | xargs grep -hsE '^(scm_fds|UserFiles):.[1-9]'", shell=True, capture_output=True).stdout
+    return quiet < 30
+
+
+def reader_in_a_container(c):
+    put(c.a + "/queue", bytes(4096))
+    Worker(c).does(f"{INTO_A_CONTAINER}; old = os.open(path, os.O_RDONLY); {MAP}; os.close(old)")
+
+
+@case(*LEASE, bug="H7822")
+def a_containers_mapping_stops_the_machine_after_a_crash(c):
+    reader_in_a_container(c)
+    holder_ends_with_its_mount(c, "fcntl.flock(os.open(path, os.O_RDWR), fcntl.LOCK_EX)")
+    if not goes_on_when_no_socket_has_a_descriptor(c):
+        return "the only holder has ended, and changes fail since a reader in a container has mapped its file"
+
+
+def hidden_in_a_container(c, hide):
+    reader_in_a_container(c)
+    hide = f"""is_hidden, hidden = os.pipe()
+def keep():
+    {INTO_A_CONTAINER}; {hide}; os.close(old); os.write(hidden, b'x'); time.sleep(600)
+heir = child(keep); os.read(is_hidden, 1)"""
+    return hidden_holder(c, hide, "os.kill(heir, signal.SIGKILL)", goes_on_when_no_socket_has_a_descriptor)
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_containers_mapping_stops_nobody_beside_another(c):
+    return hidden_in_a_container(c, MAP)
+
+
+@case(*LEASE, bug="L4461")
+def lost_lock_in_a_containers_socket_stops_nobody_beside_a_mapping(c):
+    return hidden_in_a_container(c, "import socket; ours, theirs = socket.socketpair(); socket.send_fds(ours, [b'x'], [old])")
+
+
 @case(*LEASE, bug="L4461")
 def heir_of_a_lock_is_cleared_by_a_descriptor_that_has_been_opened_again(c):
     """As a shell does in a loop, its taker has another description under the same number."""
@@ -94,7 +157,7 @@ def heir_of_a_lock_is_cleared_by_a_descriptor_that_has_been_opened_again(c):
         return "a child still had the descriptor of a lost exclusive lock, and changes were made"
 
 
-def hidden_holder(c, hide, let_go):
+def hidden_holder(c, hide, let_go, goes_on=lambda c: wait_until(lambda: makes_a_file(c), 60)):
     """The mount dies under a lock whose description is then in no process's own table."""
     holder = Worker(c)
     holder.does("put(path, bytes(4096)); old = os.open(path, os.O_RDWR); fcntl.flock(old, fcntl.LOCK_EX)")
@@ -103,7 +166,7 @@ def hidden_holder(c, hide, let_go):
     if makes_a_file(c):
         return "a lost exclusive lock still had its description, and changes were made"
     holder.does(let_go)
-    if not wait_until(lambda: makes_a_file(c), 60):
+    if not goes_on(c):
         return "the description of a lost lock had gone, and changes still failed"
 
 

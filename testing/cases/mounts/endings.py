@@ -1,5 +1,5 @@
 """A stop, a restart and a replacement first come to rest, and harm nothing that they need not."""
-import collections, fcntl, itertools, json, mmap, os, shutil, signal, socket, struct, subprocess, time
+import collections, contextlib, fcntl, itertools, json, mmap, os, shutil, signal, socket, struct, subprocess, time
 from harness import BATON, background, case, child, error_of, get, put, run
 from helpers.constants import PAGE
 from helpers.processes import wait_until
@@ -116,6 +116,50 @@ def crash_loses_the_stores_of_a_neighbour_that_fill_its_buffer(c):
     error_of(os.close, lock), run("sync", "-f", first)
     if lost := size - get(c.b + "/cache").count(b"x"):
         return f"{lost} bytes of the stores into a mapping are lost"
+
+
+def start_a_large_mapper(c, mount):
+    """It counts through 300 MiB. Returns its process, the memory in which it tells of each store, and how many pages it has."""
+    told, pages = mmap.mmap(-1, 8), (300 << 20) // PAGE
+
+    def count():
+        mapping = mmap.mmap(os.open(mount + "/cache", os.O_RDWR), 0)
+        for number in itertools.count(1):
+            struct.pack_into("Q", mapping, number % pages * PAGE, number), struct.pack_into("Q", told, 0, number)
+
+    put(c.b + "/cache", b""), os.truncate(c.b + "/cache", pages * PAGE)
+    pid = child(count)
+    assert wait_until(lambda: struct.unpack("Q", told)[0] > pages * 1.1, 120)
+    return pid, told, pages
+
+
+@case(*ONE_SERVER, "--write-lease", "60s", bug="L7825", fails="sometimes")
+def crash_loses_the_stores_of_a_neighbour_whose_server_is_paused(c):
+    first, second, node = node_with_two_mounts(c)
+    child(lambda: (locked(second), time.sleep(600))), time.sleep(0.5), put(first + "/texture", FRAME)
+    pid, told, pages = start_a_large_mapper(c, first)
+    node.kill(), c.signal("server-0", signal.SIGSTOP), time.sleep(8), c.signal("server-0", signal.SIGCONT)
+    assert wait_until(lambda: c.times_logged("first", "expired"), 90)
+    os.kill(pid, signal.SIGKILL), os.waitpid(pid, 0), run("sync", "-f", first)
+    saved, last = get(c.b + "/cache"), struct.unpack("Q", told)[0]
+    if lost := sum(struct.unpack_from("Q", saved, it % pages * PAGE)[0] != it for it in range(last - pages + 2, last + 1)):
+        return f"{lost} of the last stores into a mapping are lost"
+
+
+def descendants_of(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        children = [it for task in os.listdir(f"/proc/{pid}/task") for it in get(f"/proc/{pid}/task/{task}/children").split()]
+        return sum(1 + descendants_of(int(it)) for it in children)
+    return 0
+
+
+@case(*ONE_SERVER, bug="H7824", fails="sometimes")
+def outage_under_a_dirty_mapping_breeds_processes(c):
+    start_a_large_mapper(c, c.a), c.signal("server-0", signal.SIGKILL)
+    has_bred = wait_until(lambda: time.sleep(1) or descendants_of(c.pid("mount-0")) > 600, 60)
+    c.baton("up", c.dir, seconds=120)
+    if has_bred:
+        return "in an outage, a mount with one dirty mapping has started over 600 processes"
 
 
 def status_of_a_stop_beside_a_replacement(c, meanwhile):

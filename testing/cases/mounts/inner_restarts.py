@@ -14,10 +14,14 @@ def sh(script, *words):
     assert run("sh", "-ec", script, *words) == 0, script
 
 
+def stop(c, how):
+    c.signal("mount-0", how)
+    assert wait_until(lambda: not c.is_running("mount-0"), 120)
+
+
 def restart(c, how=signal.SIGUSR1):
     """The mount has a second before and after it to follow the tables of mounts."""
-    time.sleep(1), c.signal("mount-0", how)
-    assert wait_until(lambda: not c.is_running("mount-0"), 120)
+    time.sleep(1), stop(c, how)
     mount_again(c), time.sleep(1)
 
 
@@ -115,6 +119,56 @@ def crash_bares_the_own_mount_of_a_busy_container(c):
 @case(*ONE_SERVER, bug="L4651", fails="sometimes")
 def crash_bares_a_mount_that_a_container_has_just_made(c):
     return crashes_under_new_containers(c, lambda _: time.sleep(0.05))
+
+
+def id_of_copy(c, process):
+    return next(int(it.split()[0]) for it in get(f"/proc/{process.pid}/mountinfo").splitlines() if it.split()[4] == c.a.encode())
+
+
+def container_with_one_of(c, ids):
+    """Linux gives out the lowest free id, so each clone that we keep moves those of the next container up. None if other programs have them."""
+    clones, found = [], None
+    for _ in range(200):
+        process, theirs = container(c, "true")
+        if (its := id_of_copy(c, process)) in ids:
+            found = process, theirs
+            break
+        process.communicate()
+        if its < max(ids):
+            clones.append(libc.syscall(428, -100, c.dir.encode(), 1 | os.O_CLOEXEC))
+        elif clones:
+            os.close(clones.pop())
+    [os.close(it) for it in clones]
+    return found
+
+
+@case(*ONE_SERVER, bug="H7820")
+def restart_shuts_a_plain_container_that_began_during_the_outage(c):
+    """Its copy has the id of one that had a mount in it, and has ended."""
+    os.mkdir(c.a + "/cache"), put(c.a + "/frame", b"x")
+    disk = beside(c, "disk")
+    for _ in range(8):
+        old = [container(c, 'mount --bind "$0" "$1/cache"', disk, c.a)[0] for _ in range(12)]
+        ids = [id_of_copy(c, it) for it in old]
+        stop(c, signal.SIGUSR1), [it.communicate() for it in old]
+        new = container_with_one_of(c, ids)
+        mount_again(c), time.sleep(1)
+        if new:
+            break
+    assert new, "no id was used again"
+    if (found := seen(new[1] + "/frame")) != b"x":
+        return f"after a restart, a container with no mount of its own gives {found}"
+
+
+@case(*ONE_SERVER, bug="H7823", fails="sometimes")
+def crash_shuts_a_container_that_has_unmounted_its_own_mount(c):
+    """The mount may look between the unmount and its crash."""
+    os.mkdir(c.a + "/cache"), put(c.a + "/frame", b"x")
+    process, theirs = container(c, 'mount --bind "$0" "$1/cache"', beside(c, "disk"), c.a)
+    time.sleep(2.5), sh('nsenter -t "$0" -m umount "$1/cache"', str(process.pid), c.a)
+    stop(c, signal.SIGKILL), mount_again(c), time.sleep(1)
+    if (found := seen(theirs + "/frame")) != b"x":
+        return f"a container had unmounted its own mount before a crash, and gives {found} after the restart"
 
 
 @case(*ONE_SERVER, bug="L4643")

@@ -5,7 +5,8 @@
 //! not. Only a comparison with the descriptor that [took it](super::taking) clears such a process. One that is in doubt
 //! is stopped as a holder is, but never killed.
 
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, Once, OnceLock, Weak};
+use std::time::Duration;
 
 use baton_fuse::{Descriptor, Device, Generation, NodeId};
 use baton_protocol::Id;
@@ -20,6 +21,8 @@ use crate::caller::processes::{self, Descriptors, Moment};
 /// A search that still finds new processes after so many passes is given up.
 const PASSES_MAX: usize = 64;
 const UNLOCKED_MAX: usize = 1 << 12;
+/// After this, the doubt that a search of containers was to settle stays.
+const WAIT_FOR_CONTAINERS: Duration = Duration::from_secs(5);
 
 pub struct Roll {
     device: Device,
@@ -43,6 +46,8 @@ pub struct Roll {
     unlocked: Mutex<FxHashSet<(u32, u32, Option<Moment>)>>,
     /// That of their mount's file handles, once it has ended.
     remains: OnceLock<Generation>,
+    /// For the thread that searches containers. It is taken while that runs.
+    for_a_searcher: Mutex<Option<Weak<Roll>>>,
 }
 
 /// The locks that processes hold, as far as they have been looked at.
@@ -94,13 +99,13 @@ impl Roll {
             let all = taking.witnesses();
             all.map(|descriptor| Compared { descriptor, at, has_the_lock: true }).collect()
         };
-        let suspects = entries.iter().filter(|it| !it.is_private).map(|it| it.process);
-        Arc::new(Roll {
+        let suspects = entries.iter().filter(|it| !it.is_private).map(|it| it.process).collect();
+        Arc::new_cyclic(|this| Roll {
             device,
             by_ino,
             takers: entries.iter().flat_map(Entry::takers).collect(),
             likely: Mutex::new(entries.iter().map(|it| it.takers().collect()).collect()),
-            suspects: Mutex::new(suspects.collect()),
+            suspects: Mutex::new(suspects),
             compared: Mutex::new(entries.iter().map(witnesses).collect()),
             survey: Once::new(),
             shared_since: entries
@@ -110,6 +115,7 @@ impl Roll {
                 .min(),
             unlocked: Mutex::default(),
             remains: OnceLock::new(),
+            for_a_searcher: Mutex::new(Some(this.clone())),
             entries,
         })
     }
@@ -276,7 +282,7 @@ impl Roll {
         let is_due = |it: &Entry| !it.taking.is_alone && it.taking.witnesses().next().is_some();
         self.survey.call_once(|| {
             if self.stopping_everybody().iter().any(is_due) {
-                let found = self.search(Depth::Quick).found;
+                let found = self.search(|_| Depth::Quick).found;
                 let likely = &mut *self.likely.lock();
                 likely
                     .iter_mut()
@@ -295,12 +301,23 @@ impl Roll {
         holders
             .retain(|it| looks.entry(*it).or_insert_with(|| self.held_by(*it, *it)).contains(&at));
         if holders.is_empty() && !likely[at].is_empty() {
-            let Search { found, has_seen_all, signs } = self.search(Depth::Thorough);
+            let hidden_from = |Search { found, signs, .. }: &Search| {
+                let is_unfound = |at: &usize| found[*at].is_empty() && !likely[*at].is_empty();
+                self.may_be_hidden((0..found.len()).filter(is_unfound), signs)
+            };
+            // Any stranger in a container that is frozen could hold a thorough look up.
+            let is_close = |it| self.takers.contains(&it) || !processes::is_contained(it);
+            let mut search =
+                self.search(|it| if is_close(it) { Depth::Thorough } else { Depth::Quick });
+            let mut hidden = hidden_from(&search);
+            if hidden.iter().any(|at| !search.signs.in_sight.contains(&self.entries[*at].node))
+                && let Some(wider) = self.search_containers_too()
+            {
+                (hidden, search) = (hidden_from(&wider), wider);
+            }
+            let Search { found, has_seen_all, .. } = search;
             holders = found[at].clone();
             self.suspects.lock().extend(found.iter().flatten());
-            let unfound =
-                (0..found.len()).filter(|at| found[*at].is_empty() && !likely[*at].is_empty());
-            let hidden = self.may_be_hidden(unfound, &signs);
             for (at, (likely, found)) in likely.iter_mut().zip(found).enumerate() {
                 if !found.is_empty() || has_seen_all && !hidden.contains(&at) {
                     *likely = found;
@@ -329,10 +346,26 @@ impl Roll {
         (0..places.len()).filter(|it| may_be_hidden(*it)).map(|it| places[it]).collect()
     }
 
+    /// For a file whose user has not been seen. `None` if it is held up, or the last such search still is.
+    fn search_containers_too(&self) -> Option<Search> {
+        let roll = self.for_a_searcher.lock().take()?.upgrade()?;
+        let (done, outcome) = std::sync::mpsc::channel();
+        let thread = std::thread::Builder::new().name("lock-holders".into());
+        let this = Arc::downgrade(&roll);
+        let searcher = thread.spawn(move || {
+            let search = roll.search(|_| Depth::Thorough);
+            *roll.for_a_searcher.lock() = Some(Arc::downgrade(&roll));
+            _ = done.send(search);
+        });
+        if searcher.is_err() {
+            *self.for_a_searcher.lock() = Some(this);
+        }
+        outcome.recv_timeout(WAIT_FOR_CONTAINERS).ok()
+    }
+
     /// A holder may fork and end while we look. So the search has seen all only with a pass that finds no new process.
-    /// On a crowded machine it takes seconds. It is never thorough with strangers in containers, since any that is frozen
-    /// could hold it up.
-    fn search(&self, depth: Depth) -> Search {
+    /// On a crowded machine it takes seconds.
+    fn search(&self, depth_for: impl Fn(u32) -> Depth) -> Search {
         // We may have inherited a descriptor from whoever started us, and count on no lock.
         let mut seen = processes::with_descendants(vec![std::process::id()]);
         let (mut found, mut signs) = (vec![Vec::new(); self.entries.len()], Signs::default());
@@ -343,11 +376,7 @@ impl Roll {
             };
             new.retain(|it| seen.insert(*it));
             for process in &new {
-                let is_close =
-                    || self.takers.contains(process) || !processes::is_contained(*process);
-                let depth =
-                    if depth == Depth::Thorough && is_close() { depth } else { Depth::Quick };
-                let held = self.look_at(*process, *process, depth, &mut signs);
+                let held = self.look_at(*process, *process, depth_for(*process), &mut signs);
                 held.into_iter().for_each(|at| found[at].push(*process));
             }
             new.is_empty()

@@ -29,8 +29,20 @@ pub fn open_bare(dir: &OwnedFd, name: &Path, how: ResolveFlags) -> Result<OwnedF
 
 /// The root of that very mount, if its path in the table of `task` leads to it.
 pub fn open_mount(task: &Path, mount: &Mount) -> Option<OwnedFd> {
+    walk_to(task, mount, ResolveFlags::empty())
+}
+
+/// The id that no other mount will ever have, from Linux 6.8 on. No file system on its path is asked.
+pub fn unique_id(task: &Path, mount: &Mount) -> Option<u64> {
+    const MNT_ID_UNIQUE: u32 = 0x4000;
+    let root = walk_to(task, mount, ResolveFlags::CACHED)?;
+    let stat = cached(&root, StatxFlags::from_bits_retain(MNT_ID_UNIQUE)).ok()?;
+    (stat.stx_mask & MNT_ID_UNIQUE != 0).then_some(stat.stx_mnt_id)
+}
+
+fn walk_to(task: &Path, mount: &Mount, how: ResolveFlags) -> Option<OwnedFd> {
     let path = Path::new(".").join(mount.point().strip_prefix("/").ok()?);
-    let found = open_below(open(&task.join("root")).ok()?, &path, ResolveFlags::empty()).ok()?;
+    let found = open_below(open(&task.join("root")).ok()?, &path, how).ok()?;
     is_root_of(&found, mount).then_some(found)
 }
 

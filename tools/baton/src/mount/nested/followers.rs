@@ -55,7 +55,7 @@ pub fn hold_back((dead, ours): (&Mount, &Vec<Mount>), table: &Table, held: &mut 
 /// Linux puts the new mount beneath a cover, and leaves that when the copy goes. Returns the id of what is uppermost.
 fn cover(view: &View, copy: &Mount, foreign: &[Mount]) -> Result<u64> {
     let all = all_in(&view.table, copy);
-    if is_any_missing(&view.table, copy) || foreign.iter().any(|it| is_hidden(it, &all)) {
+    if is_any_missing(view, copy) || foreign.iter().any(|it| is_hidden(it, &all)) {
         return shut(view, copy);
     }
     if foreign.is_empty() || view.table.beneath(copy).is_some_and(Mount::is_ours) {

@@ -1,8 +1,10 @@
 //! The mounts that lie only in a copy of ours, as those of a container do.
 //!
 //! Linux detaches one if a check of its name meets the mount's death, and leaves no trace. So a running mount keeps
-//! a note of them. Each has a line with the id of its copy, and then its line of that table.
+//! a note of them. Each has a line with the id of its copy, the unique id of that or a dash, and then its line of that table.
 
+use std::cell::LazyCell;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +13,9 @@ use baton_fuse::{Kernel, MountView};
 use parking_lot::Mutex;
 
 use super::all_in;
+use super::calls::unique_id;
 use super::tree::LOST;
+use super::view::View;
 use crate::mounts::{Mount, Notes, Table};
 
 /// Linux tells of changes only to whoever keeps that namespace alive, and of no new namespace.
@@ -56,12 +60,14 @@ impl Census {
         // No new mount would propagate.
         own.group()?;
         let ours = all_in(&table, own);
-        for theirs in MountView::all().ok()?.into_iter().map(|it| Table::with(it.rows)) {
+        for MountView { tasks, rows } in MountView::all().ok()? {
+            let theirs = Table::with(rows);
             for copy in theirs.with_device(own.device()).filter(|it| it.root() == own.root()) {
+                let unique = LazyCell::new(|| tasks.iter().find_map(|it| unique_id(it, copy)));
                 for mount in foreign_in(&theirs, copy, &[(own.point(), &ours)]) {
-                    text.extend(
-                        [format!("{} ", copy.id()).as_bytes(), mount.line(), b"\n"].concat(),
-                    );
+                    let unique = unique.map_or("-".into(), |it| it.to_string());
+                    let ids = format!("{} {unique} ", copy.id());
+                    text.extend([ids.as_bytes(), mount.line(), b"\n"].concat());
                 }
             }
         }
@@ -70,10 +76,17 @@ impl Census {
 }
 
 /// Whether one that was noted for this copy of a dead mount is no longer in it.
-pub fn is_any_missing(table: &Table, copy: &Mount) -> bool {
+pub fn is_any_missing(view: &View, copy: &Mount) -> bool {
     let (note, id) = (copy.last_foreign(), format!("{} ", copy.id()));
     let lines = note.split(|byte| *byte == b'\n').filter_map(|it| it.strip_prefix(id.as_bytes()));
-    let all = all_in(table, copy);
+    // Linux uses a plain id again at once. Without both unique ids, the line may be of this copy.
+    let unique = LazyCell::new(|| unique_id(&view.task, copy));
+    let lines = lines.filter_map(|line| {
+        let (noted, row) = line.split_at(line.iter().position(|byte| *byte == b' ')?);
+        let noted = str::from_utf8(noted).ok().and_then(|it| it.parse::<u64>().ok());
+        noted.zip(*unique).is_none_or(|it| it.0 == it.1).then_some(&row[1..])
+    });
+    let all = all_in(&view.table, copy);
     let is_there =
         |noted: &Mount| all.iter().any(|it| (it.id(), it.device()) == (noted.id(), noted.device()));
     !lines.map(Table::parse).all(|noted| noted.all().all(is_there))
@@ -81,15 +94,19 @@ pub fn is_any_missing(table: &Table, copy: &Mount) -> bool {
 
 /// The mounts in `outer` that have no counterpart among those known to lie in another copy, at the given path.
 pub fn foreign_in(table: &Table, outer: &Mount, known: &[(&Path, &Vec<Mount>)]) -> Vec<Mount> {
+    let mut by_path = HashMap::<_, Vec<_>>::new();
+    for (top, mounts) in known {
+        for it in *mounts {
+            by_path.entry(it.point().strip_prefix(top).ok()).or_default().push(it);
+        }
+    }
     let is_known = |mount: &Mount| {
         let below = mount.point().strip_prefix(outer.point()).ok();
         let is_alike = |it: &Mount| {
             (it.device(), it.root()) == (mount.device(), mount.root())
                 || it.source() == Path::new(LOST)
         };
-        known.iter().any(|(top, mounts)| {
-            mounts.iter().any(|it| it.point().strip_prefix(top).ok() == below && is_alike(it))
-        })
+        by_path.get(&below).is_some_and(|all| all.iter().copied().any(is_alike))
     };
     all_in(table, outer).into_iter().filter(|it| !is_known(it)).collect()
 }
