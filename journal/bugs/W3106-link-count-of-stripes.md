@@ -36,3 +36,7 @@ The count is still 1 for a reader that cannot make two rounds within the pause, 
 **Cost.** A client's first `stat` of a busy directory takes one more request, and a second round if its stripes are on several shards. A `mkdir` or `rmdir` raises a striped directory's ctime by one more nanosecond than its mtime. A server of release 0.3.0 does not count those changes, so beside one a wrong count is rarer, but still possible.
 
 **Tests.** The cases in `names/stripe_counts.py`, of which that on several servers showed 1 before the second fix. The story `subdirectories_that_keep_changing_are_counted_rightly` no longer allows 1, and the one after it bounds the pause.
+
+## What an independent test of the pause found
+With three programs of one mount that `stat` the directory at once, 199 of 5,150 answers had a count of 1, and with eight 383 of 2,838. One program got none in 5,602. Before the pause, three got 449 of 2,447.
+By reading, `Pauses` keeps a set of sessions, so the first `stat` to finish ends the pause of the others. That is not mended, and has no case yet.

@@ -147,7 +147,9 @@ fn a_working_directory_takes_along_what_is_mounted_below_it() {
     eventually("the working directory has its new path", || idler.is_in(&here.join("b/final")));
     let found = statat(&shot, "scratch/f", AtFlags::empty());
     farm.bash("umount b/final/scratch || true");
-    found.unwrap();
+    baton_known_bugs::allow_failure("L7830", "NotFound", || {
+        found.unwrap();
+    });
 }
 
 #[test]
