@@ -1,7 +1,7 @@
 # A directory that everybody reads (H1743)
 
 ## The problem, and how we knew
-[At full size](where-the-time-goes.md#what-stands-in-the-way) 3,800 to 8,900 requests waited in the shard that had `assets`, and a task took 5.3 s at p50. We had read that as a full thread, and meant to have several servers answer for the directory.
+[At full size](where-the-time-goes.md#what-stood-in-the-way-then) 3,800 to 8,900 requests waited in the shard that had `assets`, and a task took 5.3 s at p50. We had read that as a full thread, and meant to have several servers answer for the directory.
 
 `night --only assets` now plays just that shard's part of each task, with the artist's publishes. A throwaway census in the server's driver counted each kind of message, and each flush of a link, which is one packet.
 Unless it says otherwise, all is from debug builds on five cores of a machine whose load was 20 to 140. Trust the counts, and not the times.

@@ -7,7 +7,7 @@
    A twelfth of the farm answers it, with the same sizes of machine and the same load on each gateway and each machine of clients. That is 18 machines and 89 cores.
 2. **Where is the bottleneck then, at full size?** A twelfth has four gateways and two servers, so a hot block or directory gets a twelfth of its readers, and the slowest of 18 machines is much better than the slowest of 202.
    This needs the fourth table's machines, but not its two billion files.
-3. **Does the final build meet the aim** of 250 ms at p50 and 1 s at p99, with those files, and how many cold lookups does it answer?
+3. **Does the final build meet the aim** of 250 ms at p50 and 1 s at p99, with those files, and how many cold lookups does it answer? [The fifth table](where-the-time-goes.md#the-fifth-table) says that it does not.
 
 The machines are virtual, and their hosts take a share of the processors that changes by the minute. Each row is one night, and none had a wrong answer or an unfinished task.
 *Stolen* is the mean of a role's machines in the worst of the two waves and the time between them. Three figures in a cell are for the first wave, the second, and that time.
@@ -45,7 +45,7 @@ With two there is a crowd. But what the hosts took of those two differed so much
 They did show **what a request costs.** With *never*, a task took a third of the bytes in four times the requests, and cost the gateways' machines 16 ms of a core against 19. So a request costs what 27 kB cost, and the pages of a mapping are no cheaper than its whole block.
 A task then waited for 85 requests in turn, of 9 ms each. That led to [bids by the reads that a block saves](parts-of-blocks.md).
 
-A third of the library clients' processor time was the kernel's first touch of fresh pages, which is dear on these machines. A task through a mount cost its daemon 110 ms of a core, against 30 in the library.
+A third of the library clients' processor time was the kernel's first touch of fresh pages, which is dear on these machines. A task through a mount cost its daemon 110 ms of a core, against 33 in the library.
 
 ## Full size, without the files
 The fourth table's machines and night, with only the night's own files. The three builds ran on the same machines and store, in this order. This cost 265 core-hours, of which 25 were lost to our script, which fetched the 136 results one by one.
@@ -70,5 +70,5 @@ The fourth table's machines and night, with only the night's own files. The thre
 - **The bottleneck moves to the shot's thread.** A job is 1,980 tasks that are due within 0.7 s, and they make about 30,000 requests of one shard. That thread was 85 to 97% busy at 12,000 to 17,000 a second. Slow reads had spread its work, so faster reads doubled the wait for creates.
 - **A slow server kept a wave's shot** (P7701).
 - **`--dial-early` did nothing for library clients,** here or in the earlier tables, since the benchmark's wrapper of their host did not pass it on. When the first wave began, the median server had links to 1,770 of the 4,300 clients. So over half of a job's tasks shook hands within their first create.
-  We saw it in the 1,000 new connections a second between the waves. The flag works from 1e834740 on, as it always has for mounts. **What that gains is the benchmark's and not the file system's,** and the mounts' figures are free of it.
+  We looked because of 1,000 new connections a second between the waves, but nearly as many remained afterwards. The flag works from 1e834740 on, as it always has for mounts. **What that gains is the benchmark's and not the file system's,** and the mounts' figures are free of it.
   The wrapper also leaves out hedged uploads, which real clients of RADOS have. We left that.

@@ -1,6 +1,6 @@
 # Where does the night's time go at full size?
 
-At c19a0cb0, with two billion files, the night finishes with no wrong answer, but **a task waits 0.8 s at p50 and 4.6 s at p99, against a limit of 45 ms.** [The fourth table](#the-fourth-table) has that run, and the first three how it came about.
+At 43eda29a, with two billion files, the night finishes with no wrong answer, but **a task waits 0.5 to 0.7 s at p50 and 11 to 14 s at p99, against a limit of 45 ms.** [The fifth table](#the-fifth-table) has those runs, and the first four how they came about.
 
 ## The questions
 1. No build without witnesses, and none with keepers, had run with 4,300 clients and 24 servers. What do tasks wait for there, which machines are full, and why are the last ones last?
@@ -260,20 +260,100 @@ The successor was 70% busy at 56 s, and the balancer moved three directories fro
 | `flush-move --clients 2000 --rest-ms 100` | The longest pause was **350 ms,** and the longest `fsync` 969. Its p99 was 602 ms, and 598 without moves |
 | `storm --clients 4300 --rest-ms 100`, with 60 moves a minute | 47,000 operations a second and 4.3 messages for each, with and without moves. The p99 was 46 ms, and the longest pause 236 |
 
-All of these clients dialled early, as mounts do.
+We believed that all of these clients dialled early, as mounts do. [The flag did nothing](wave-on-machines.md#full-size-without-the-files) for library clients then.
 
 ### What the tunnels bound
 One thread carries all of a machine's packets. It is full at about 300,000 segments a second, counting its own, and at about 380 MB/s. That bounds the writer among 10,000 readers, and the busiest gateway of a wave. Sending was over half of the gateways' work.
 
-## What stands in the way
+### What stood in the way after the fourth
 1. **Data.** Reads are 63% of what most tasks wait for, and 76% for the last 1%. Gateways sent 5 to 7 MB for each task, which asks for 1.6: 4.7 GB/s between the waves, and 11 in one. Their machines then had 30% to spare, and the fullest 12.
    At 1.6 MB a wave would need 5.6 GB/s. We have not measured how much of the rest is guesses, and how much whole blocks or a cache of 96 MiB. That is the next thing to do.
 2. **A takeover in a wave** costs the shard 2 s, and some tasks 10 or more (H1861).
 3. **Packets for each reader of one file,** which no stripe or move can spread.
 4. **The slowest daemon,** for cold lookups.
 
+## The fifth table
+**2,000,000,000 files** were really created, at 7f2a7313. All servers and keepers were then started again as 43eda29a. Its gateways [send parts of blocks](parts-of-blocks.md) and share their load, its shards spend less on a crowd, and its balancer [empties slow servers](bugs/P7701-wave-on-a-slow-server.md).
+After two nights, 473f4427 ran on the same machines and files, as a control. It has none of that. All of this cost 370 core-hours. [Three more nights](wave-on-machines.md#full-size-without-the-files) at full size came before it.
+
+The machines were new, and of the fourth table's sizes, but **their hosts were busier.** In each night 14 to 17 of the 24 servers fell below half speed for 5 s or more, against 3 to 6 an hour earlier. The control's p99 was 8.8 s here and 4.9 there.
+**The benchmark differs too:** from 1e834740 on, its library clients really dial early. What that gains is not the file system's, and we did not measure it apart. The mounts always have.
+Each column is one run, and **none had a wrong answer, an error or an unfinished task.** [The reports](fifth-table-reports.txt) are kept.
+
+| | The limit | **The main job** | **Again** | The control, 473f4427 | 8 clients, 6 a second |
+|---|---|---|---|---|---|
+| A task's wait: p50; p99; longest, ms | 45 | **533; 11,403;** 12,947 | **672; 14,156;** 16,605 | 717; 8,782; 11,025 | 121; 311; 372 |
+| The mounts': p50; p99 | | 619; 9,896 | 741; 9,437 | 918; 6,095 | |
+| The p99 without the one or two shots that were last | | 3,700 | 7,051 | 6,109 | |
+| Takeovers, returns included | | 0 | 2 | 0 | 0 |
+| The longest `fsync`; publish; pause of a move, ms | | 2,427; 4,549; **8,408** | 4,115; 7,180; 1,487 | 4,172; 3,909; 849 | 120; 168; 67 |
+| Machines done: half; 90%; last, s. The cold start (6 s) | 7.0 | 8.3; 9.1; 14.0 | 7.3; 7.7; 10.3 | 8.2; 8.9; 14.8 | |
+| Warm-up (34 s) | 35.0 | 35.2; 35.4; 36.1 | 35.3; 35.6; 36.6 | 35.2; 35.4; 36.3 | |
+| The first wave (5 s) | 6.0 | 7.5; 7.8; 11.1 | 15.8; 15.9; 16.5 | 8.8; 9.7; 14.5 | |
+| Steady (25 s) | 26.0 | 26.2; 26.5; 27.9 | 26.3; 26.5; 27.8 | 26.3; 27.1; 28.5 | |
+| The second wave | 6.0 | 14.2; 14.6; 15.1 | 19.9; 21.9; 22.0 | 15.1; 15.8; 16.5 | |
+| The median task's wait: in the first wave; the second; between them, ms | 45 | 975; 839; 315 | 1,752; 985; 326 | 1,798; 1,471; 427 | |
+| **The mean wait in reads** then | 9 | **591; 243; 152** | **354; 457; 162** | 1,289; 635; 245 | |
+| A task's steps: p50; p90; longest, ms. Software | 0 | 23; 94; 1,413 | 32; 113; 2,084 | 60; 476; 7,037 | 1.6 at p50 |
+| Scene | 9 for both | 75; 397; 9,336 | 93; 1,854; 14,695 | 90; 559; 5,038 | 11 |
+| Textures | | 103; 485; 9,995 | 110; 434; 12,324 | 135; 895; 8,094 | 3.7 |
+| Output | 36 | 180; 913; 12,694 | 203; 2,122; 16,262 | 217; 1,243; 10,041 | 86 |
+| Single calls: p50; p99, ms. A lookup that no cache answers | 1.9 | 3.2; 262 | 3.2; 1,516 | 3.1; 301 | 4.1; 29 |
+| Such a read | 1.9 | 7.6; 211 | 7.4; 208 | 7.2; 459 | 6.1; 51 |
+| A create | 4.1 | 15; 586 | 17; 1,671 | 16; 1,221 | 6.4; 26 |
+| An `fsync` | 11.4 | 48; 635 | 51; 676 | 58; 1,122 | 36; 106 |
+| The best 90% waited for, mean ms: lookups; reads; creates and rename; `fsync` | | 115; 229; 168; 65 | 321; 258; 287; 77 | 122; 480; 201; 96 | 12; 19; 48; 39 |
+| The last 1%: the same, and other writes | | 471; 391; **8,574;** 586; 1,747 | 1,687; 418; **4,209;** 291; **8,463** | 471; 1,408; 4,959; 635; 1,927 | |
+| In the first wave. From the gateways, for a task: MB; requests; kB from the store | 1.6 | 3.2; 33; 24 | 3.9; 21; 14 | 4.3; 20; 66 | |
+| MB/s of one gateway: least; median; most | 117 | 44; 157; 267 | 34; 125; 249 | 85; 177; 300 | |
+| A bare round trip from a gateway: p50; p90; p99, ms | 1.9 | 2.5; 8.2; 33 | 1.7; 4.8; 23 | 2.0; 16; 175 | |
+| In the servers: a request; an append; a keeper's sync | | 5.8; 93 and 4.1; 23 and 0.4; 2.0 | 5.8; 93 and 4.1; 46 and 0.5; 2.9 | 5.8; 93 and 4.1; 23 and 0.5; 2.0 | |
+| The busiest shard's thread, % | | 84 | 83 | 84 | |
+| Up to its 90%: computing; sending; on disk; waiting; stolen, %. Servers | | 11; 7; 0; 72; 9 | 14; 8; 0; 63; 14 | 12; 7; 0; 70; 11 | |
+| Keepers' machines | | 27; 14; 7; 48; 4 | 24; 13; 7; 47; 10 | 27; 14; 7; 47; 5 | |
+| The rest of the store | | 28; 14; 2; 45; 10 | 22; 11; 2; 55; 9 | 26; 13; 2; 49; 10 | |
+| Gateways | | 27; 24; 0; 41; 7 | 18; 18; 0; 56; 8 | 23; 25; 0; 43; 9 | |
+| Library clients | | 33; 13; 0; 44; 10 | 26; 11; 0; 54; 9 | 33; 13; 0; 46; 8 | |
+| Mounts | | 36; 6; 17; 32; 10 | 25; 5; 9; 53; 9 | 33; 6; 28; 24; 9 | |
+| Why the last 1% were last | | A slower machine. All were of one shot, which the night moved to a server of which the host took 55% | The same, of 62% | Waiting for others: 92% were of two shots, which seem to have shared one full thread | Reads and creates |
+
+**The aims are missed:** the p50 is two to three times the 250 ms, and the p99 over ten times the second. **The p99 is worse than the control's in both runs.** With one run of the control, and a p99 that one move decides, we cannot say whether the code has a part in that.
+
+What did gain is reads. Their mean wait in the waves fell by more than half, the queues at the gateways' links are gone, and a wave takes a third as much from the store. The one wave that met no starved server was 90% done after 7.8 s, against 9.7 for the control and 10.1 in the fourth table.
+
+### Moves to a starved server (H7702)
+Every other move of the night takes the busiest shot to the next server in turn, whatever its speed. Three of the four waves had such a move reach a server of which the host took over half. In the control none did.
+
+- In the first night that move began in the job's first second, and **paused for 8.4 s.** The 1,980 clients came to the importer at once. Its machine then resent 3,500 segments a second, a bare round trip to it took 30 to 250 ms, and other servers gave up their handshakes with it. We take it that the exporter's connection was among those, but its log does not say.
+- In the second night's first wave the pause was 1.5 s. The importer then served 2,000 to 6,000 requests a second, fell silent, and lost its shard while it lived (H1744). The shard came back 36 s later.
+- In its second wave the pause was 0.9 s, and the importer served 3,000 to 4,600 requests a second for 10 s.
+
+The balancer moves nothing that is in use during a wave, so it left those shots there. It made 100 and 126 moves of its own in the two nights, against 28 in the control. The median one paused for 88 and 133 ms, and the longest for 0.6 and 1.0 s.
+These runs do not show what emptying slow servers gains. With 3 to 6 such servers in a night it is a few moves, and with 14 the takers often turn slow themselves.
+
+### The fill, and cold lookups
+| | |
+|---|---|
+| The fill | **942 s,** with no takeover. Half of the streams were done at 860 s, and 90% at 923. A call of 100 files took 222 ms, and the slowest 1% 651 |
+| Its machines: computing; sending; on disk; waiting; stolen, % | Servers 17; 6; 0; 68; 9, with the busiest thread full. The store 34; 15; 3; 39; 10 |
+| Cold lookups, of which 99% loaded a page | **56,000 and 80,000 a second,** and 74,000 for the control between them. 32 lookups took 62 to 68 ms at p50, and 1.9 to 2.7 s at p99 |
+
+That is half of the fourth table's 156,000, for either build. In the first of these runs the busiest shard was 57% busy and the busiest disk 54%. The slowest daemon ran at 26% of its speed, and the median one at 76. We take it for the limit again (P1745), but did not repeat the trial without it.
+
+## What stands in the way
+1. **A hot directory on a starved server** decides the p99, at 8 to 16 s (H7702). Such a machine is full of packets at a third of the usual requests, and then can hardly give the directory away.
+   Nothing that we have built spreads one job over several servers unless an operator stripes its directories, or keeps a move from going to a slow server.
+2. **The shot's one thread.** A job's 1,980 tasks come within 0.7 s and make about 30,000 requests. A healthy thread answers 11,000 to 14,000 a second here, so the job takes it over 2 s. Even the best of the 28 jobs had a p99 of 2.0 s.
+3. **Round trips in turn,** for the p50. Between the waves the median task waits 315 ms, with servers, gateways and clients two thirds idle. Of the mean, 14 reads take 150 ms, 8 lookups 115, five creates and a rename 85, and the `fsync` 40.
+   A bare round trip takes 2 ms, 6 at p90 and 30 at p99, since the hosts pause these machines. So 30 calls in turn meet several pauses, and a commit waits for the slowest of three keepers. Eight clients on the idle farm wait 121 ms.
+4. **The gateways' processors.** A task in a wave costs them 21 ms of a core, of which the tunnel has 9. A request costs what 27 to 45 kB cost, so sending less saves little of that, and they still send twice what is asked for.
+5. **Slow machines of clients.** Each has 1.5% of the tasks, so one of them is a p99. In the first wave of the main job that was 4 s.
+6. A takeover in a wave (H1861), packets for each reader of one file, and the slowest daemon are as they were.
+
+We also do not know why library clients make 900 new connections a second between the waves, now that their links stand.
+
 ## 20,000 clients, on paper
-That is 4.65 times the farm: 3,300 tasks a second, and 16,300 in a wave. These follow from the main job's costs for each task, and leave half of everything spare.
+That is 4.65 times the farm: 3,300 tasks a second, and 16,300 in a wave. These follow from the fourth table's costs for each task, and leave half of everything spare.
 
 | | Measured with 4,300 | 20,000 would need |
 |---|---|---|

@@ -13,6 +13,7 @@ Cold ones weigh nothing, so they go to the server with the fewest. In three nigh
 
 Our first version moved a full server's load at the balancer's start, when all looks cold. It now waits 4 s. The second sent every cold shot to the owner of `shots`, where each merged into its parent and was no longer counted.
 
-**Cost.** One more move for each subtree of a server that turns slow, and `baton move` to such a server does not last. The wire is unchanged, so these moves are reported as any other for balance. A server that turns slow within a wave still holds its job up.
+**Cost.** One more move for each subtree of a server that turns slow, and `baton move` to such a server does not last. The wire is unchanged, so these moves are reported as any other for balance. A server that turns slow within a wave still holds its job up, and so does one to which the shot is moved then.
+[At full size](../where-the-time-goes.md#moves-to-a-starved-server-h7702), on busier hosts, it made 70 to 100 more moves in a night, and those runs could not show a gain.
 
 **Tests.** `a_server_that_turns_slow_is_emptied_before_a_wave_finds_its_cold_shots` and the two after it, in the balancer's `farm` tests.
