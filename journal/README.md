@@ -200,6 +200,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The checks with keepers](checks-with-keepers.md) | Four unsteady tests, and what the black box still condemns |
 | [Cuts of power](power-cuts.md) | Keepers on separate machines that lose what was not synced |
 | [The cost of 0.4.0](cost-of-0.4.0.md) | The render night and `flock`, against 0.3.0 |
+| [The figures after the wave](figures-after-the-wave.md) | The cold night and one stream, against 0.3.0 and the peers |
 | [The state of 0.4.0](state-of-0.4.0.md) | What has been checked, which tests changed, and what is left |
 | [The state after the wave](state-after-the-wave.md) | The same, after the work on speed |
 | [The tests of 0.4.0, reviewed](review-of-tests-for-0.4.0.md) | Which changed tests and promises are weaker, and what was put back |
