@@ -3,7 +3,7 @@
 [The fourth table](where-the-time-goes.md#the-fourth-table) has a task wait 0.8 s at p50 and 4.6 s at p99, mostly for reads. `scripts/slice` shows the same bytes on one machine, and is where changes are tried first.
 
 ## The questions
-1. **With the farm's round trip of 3.5 ms, is the p50 no worse when less is fetched, and what is the p99?** Smaller reads mean more round trips and more packets. Loopback charges for neither, and our machine's kernel cannot delay packets.
+1. **With the farm's round trips, is the p50 no worse when less is fetched, and what is the p99?** Smaller reads mean more round trips and more packets. Loopback charges for neither, and our machine's kernel cannot delay packets.
    A twelfth of the farm answers it, with the same sizes of machine and the same load on each gateway and each machine of clients. That is 18 machines and 89 cores.
 2. **Where is the bottleneck then, at full size?** A twelfth has four gateways and two servers, so a hot block or directory gets a twelfth of its readers, and the slowest of 18 machines is much better than the slowest of 202.
    This needs the fourth table's machines, but not its two billion files.
@@ -72,3 +72,20 @@ The fourth table's machines and night, with only the night's own files. The thre
 - **`--dial-early` did nothing for library clients,** here or in the earlier tables, since the benchmark's wrapper of their host did not pass it on. When the first wave began, the median server had links to 1,770 of the 4,300 clients. So over half of a job's tasks shook hands within their first create.
   We looked because of 1,000 new connections a second between the waves, but nearly as many remained afterwards. The flag works from 1e834740 on, as it always has for mounts. **What that gains is the benchmark's and not the file system's,** and the mounts' figures are free of it.
   The wrapper also leaves out hedged uploads, which real clients of RADOS have. We left that.
+
+## A twelfth again, with the final build
+New machines, with four gateways, and 48cf456b and 43eda29a in turn. The hosts took at most 6% of the servers and gateways. A bare round trip took 2 ms, and 3 to 5 at p90. This cost 18 core-hours.
+
+| | 48cf456b | 43eda29a |
+|---|---|---|
+| A task's wait: p50, ms | 222, 206, 183 | 228, 168, 193 |
+| p99 | 565, 438, 414 | 819, 475, 442 |
+| The mounts': p50 | 336, 324, 311 | 369, 243, 285 |
+| p99 | 524, 492, 459 | 672, 389, 442 |
+| The first wave: mean wait in reads | 182, 117, 107 | 160, 167, 162 |
+| MB a task | 4.6, 4.6, 4.6 | 3.3, 3.1, 3.2 |
+| Requests a task | 25, 25, 25 | 39, 40, 44 |
+
+**By the medians the p50 is no worse,** at 193 ms against 206. **The p99 is 8% worse,** at 475 against 438, and was worse in each pair.
+The gateways send less in the first wave although the old build shows that they have room, and its reads then wait 162 ms against 117. So where there is no crowd, the pace is still too timid.
+The later build's benchmark also dials early, but with six machines to dial, every link stands long before the first wave.
