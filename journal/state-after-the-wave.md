@@ -15,11 +15,12 @@ The mends of those finds have had no independent test. Nor have the gateway's si
 
 ## Tests and judges that changed
 
-An independent review of the changes up to `43eda29a` found no test weakened. It did not read every file that only gained tests. Nobody has reviewed the last four rows.
+An independent review of the changes up to `43eda29a` found no test weakened. It did not read every file that only gained tests. The set-ups of L668 and L4603 were read by somebody who did not write them, and their verdicts are the same. Nobody has reviewed the last two rows.
 
 | Change | Why |
 |---|---|
 | The marks of expected failure left the cases of the bugs that are fixed, and the simulator no longer excuses seeds 82 and 920 | They pass |
+| `subdirectories_that_keep_changing_are_counted_rightly_or_not_at_all` has another name | It no longer allows a count of 1 |
 | The benchmark's library clients now [really dial early](wave-on-machines.md) when they are told to | The flag did nothing. It changes what the night measures, in our favour |
 | The model of a wave lets 7 gateways of 16 fetch the hottest block, where it first let 6 | [A hot block now gets four gateways at the least](spreading-by-load.md) |
 | Three new cases of declined guesses were removed | They went with their mechanism. They had failed in the full suite, since their crowd rested on a speed |
