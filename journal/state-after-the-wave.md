@@ -37,6 +37,7 @@ An independent review of the changes up to `43eda29a` found no test weakened. It
 | `3c83fb54` | A load of 200 to 300, and for a while a full disk | 11 of 3,380: three for the disk, three emulated kernels that ran out of time, the three removed cases, and the two set-ups above |
 | `b6c8abb0` | A load of 100 to 2,500, from H7824 in another test | 3 of 3,388: L7830; `short_run`, with three changes of names past their bound; and a mapping test under an emulated Linux 6.12, whose script did not start in time |
 | `c714093b`, which has all of the code | Otherwise idle | None of 3,401 |
+| `8a803cf9`, with the same code | Otherwise idle | `copy_on_s3_reads_and_writes_every_block`: a clone of 9 MiB moved 2 MiB, and its copy was right. It is not traced, and then passed 20 runs. The case is unchanged, and marked as P3702's, which is open again |
 
 That mapping test failed in the first run too, without a message, since the emulator was ended.
 At `c714093b`, 56 new tests in Rust passed 20 runs of 20. The new cases ran about 20 times each when they landed, but for the expected failures of W3106, H7824 and L7825. Not every new test in Rust has been seen to fail without its change.

@@ -75,7 +75,7 @@ def damage_to_an_original_reaches_its_copy(c):
         return f"a block of the original has rotted, and its copy gives {error}"
 
 
-@case("--mounts", "0", bug="P3702", promise="none")
+@case("--mounts", "0", bug="P3702", promise="none", fails="sometimes")
 def copy_on_s3_reads_and_writes_every_block(c):
     start_on_a_bucket(c)
     put(c.a + "/cache", CACHE), Copying.moved.clear()
